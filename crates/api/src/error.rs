@@ -40,7 +40,12 @@ impl ApiError {
                 StatusCode::BAD_REQUEST
             }
             Code::CertificateRequired => StatusCode::UNAUTHORIZED,
-            Code::UnknownKey | Code::Forbidden => StatusCode::FORBIDDEN,
+            Code::UnknownKey
+            | Code::Forbidden
+            | Code::SignatureRequired
+            | Code::OrderInvalid
+            | Code::OrderElsewhere
+            | Code::OrderUntimely => StatusCode::FORBIDDEN,
             Code::NotFound => StatusCode::NOT_FOUND,
             Code::ReadOnly | Code::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Code::BodyTooSlow => StatusCode::REQUEST_TIMEOUT,

@@ -353,6 +353,11 @@ pub(super) fn respond(
             );
             Err(ApiError::new(Code::OutcomeUnknown, message))
         }
+        Reply::OrderRefused(fault, now) => {
+            let mut error = ApiError::new(fault.code(), fault.to_string());
+            error.0.now = (fault.code() == Code::OrderUntimely).then(|| now.into());
+            Err(error)
+        }
         Reply::TurnedBack(why) => Err(why.into()),
         Reply::TooManyChannels => {
             let message = format!("a bank may have {MAX_CHANNELS} channels; use one that exists");

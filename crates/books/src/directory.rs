@@ -113,7 +113,7 @@ pub struct Directory {
     pub(crate) recover_after_ms: Option<NonZeroU32>,
     #[serde(skip)]
     controls: Controls,
-    /// `None` before format 5, which nothing begins yet. A ledger has orders only with this.
+    /// `None` before format 5. A ledger has orders only with this.
     #[serde(skip)]
     pub(crate) signing: Option<Signing>,
     /// Only executing a block moves these.

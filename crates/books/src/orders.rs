@@ -1,4 +1,4 @@
-//! Banks' signed orders, in requests and in blocks. They belong to format 5, which no service begins yet.
+//! Banks' signed orders, in requests and in blocks. They belong to format 5.
 //!
 //! ```text
 //! an order's leaf | a leaf for each item that stands | leaves with the hashes of the items left out
@@ -114,25 +114,41 @@ impl Demands {
         })
     }
 
-    pub fn admit_unsigned(&self, bank: &[u8]) -> Result<(), String> {
+    pub fn admit_unsigned(&self, bank: &[u8]) -> Result<(), OrderFault> {
         let (signing, bank) = (
             self.directory.signing.as_ref(),
             String::from_utf8_lossy(bank),
         );
         match signing.is_some_and(|it| it.banks != it.exceptions.contains(&*bank)) {
-            true => Err(format!("the bank {bank:?} must sign its requests")),
+            true => Err(OrderFault::Missing),
             false => Ok(()),
         }
     }
 
     /// Gives the bank whose order it is.
-    pub fn admit(&self, order: &Order, author: &Fingerprint) -> Result<String, String> {
-        (order.check_place(&self.scope, self.time)).map_err(|fault| fault.to_string())?;
+    pub fn admit(&self, order: &Order, author: &Fingerprint) -> Result<String, OrderFault> {
+        order.check_place(&self.scope, self.time)?;
         match self.directory.principal(author) {
             Some(Principal::Bank(bank)) => Ok(bank),
-            _ => Err(format!("the order's key, {author}, is no bank's")),
+            _ => Err(OrderFault::OtherAuthor),
+        }
+    }
+
+    /// The order under which a leader books a request of `bank`, if any.
+    ///
+    /// A bank that need not sign pays whatever its clock reads, as it did before there were orders.
+    pub fn choose<'a>(
+        &self,
+        bank: &str,
+        order: Option<&'a Checked>,
+    ) -> Result<Option<&'a Checked>, OrderFault> {
+        let unsigned = self.admit_unsigned(bank.as_bytes()).map(|()| None);
+        let Some(it) = order else { return unsigned };
+        match self.admit(&it.signed.order, &it.author) {
+            Ok(by) if by == bank => Ok(order),
+            Ok(_) => Err(OrderFault::OtherAuthor),
+            Err(fault @ (OrderFault::Expired | OrderFault::Early)) => unsigned.or(Err(fault)),
+            Err(fault) => Err(fault),
         }
     }
 }
-
-pub(crate) const ANOTHER_BANKS: &str = "the order's key is another bank's";

@@ -1,6 +1,8 @@
 //! What can be asked of the ledger, and what it answers.
 
-use kedge_trust::{Evidence, Fingerprint, Format, LedgerId, Link, PublicKey, Seqno, Time};
+use kedge_trust::{
+    Evidence, Fingerprint, Format, LedgerId, Link, OrderFault, PublicKey, Seqno, Time,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
@@ -220,4 +222,6 @@ pub enum Reply {
     /// It is a faithful repeat of the request that was applied from this seqno on, but its ids have
     /// been forgotten, and with them which result is whose.
     Forgotten(Seqno),
+    /// Nothing was done, for want of a good order in a block of that time.
+    OrderRefused(OrderFault, Time),
 }

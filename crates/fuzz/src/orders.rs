@@ -12,7 +12,7 @@ use crate::messages::signer;
 /// A state in which one bank must sign, a sound block after it, and that block's order.
 static SIGNED: LazyLock<(Executor, Block, SignedOrder)> = LazyLock::new(|| {
     let (signer, key, seed) = (signer(), OwnKey::from_seed([1; 32]), Seed([2; 32]));
-    let mut executor = Executor::new(State::new(Format::NEWEST));
+    let mut executor = Executor::new(State::new(Format::V5));
     let account = |id: &str| NewAccount {
         id: id.into(),
         bank: "north".into(),

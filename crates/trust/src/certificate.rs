@@ -18,7 +18,7 @@ use x509_parser::extensions::GeneralName;
 
 use crate::{
     Epoch, Error, Fingerprint, Hash, KeeperList, LedgerId, Policy, PublicKey, Result, Roster,
-    ServiceKey, Statement,
+    Scope, ServiceKey, Statement,
 };
 
 /// The longest PEM text that is read. A certificate is under a thousandth of it.
@@ -29,6 +29,9 @@ const ROSTER_NOTE: &str = "urn:kedge:roster:";
 const POLICY_NOTE: &str = "urn:kedge:policy:";
 const KEEPER_LIST_NOTE: &str = "urn:kedge:keepers:";
 const KEEPER_NOTE: &str = "urn:kedge:keeper:";
+const IMPORT_NOTE: &str = "urn:kedge:import:";
+const NO_IMPORT: &str = "none";
+const DRILL_NOTE: &str = "urn:kedge:drill";
 const REPLICA_NAME: &str = "Kedge replica";
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
@@ -107,6 +110,23 @@ impl Anchor {
     /// Where those keepers are, so that a caller with nothing else can ask them for a successor.
     pub fn keeper_urls(&self) -> Vec<String> {
         self.signed_notes(KEEPER_NOTE)
+    }
+
+    /// What an order for this identity must name. `None` if only the chain can tell, as when release
+    /// 0.5.0 minted the certificate at a recovery.
+    pub fn scope(&self) -> Option<Scope> {
+        let (ledger, epoch) = self.minted_for()?;
+        let import = match self.signed_notes(IMPORT_NOTE).first().map(String::as_str) {
+            Some(NO_IMPORT) => None,
+            Some(hash) => Some(hash.parse().ok()?),
+            None if epoch == Epoch(0) && !self.signed_notes(LEDGER_NOTE).is_empty() => None,
+            None => return None,
+        };
+        Some(Scope {
+            ledger,
+            import,
+            is_drill: !self.signed_notes(DRILL_NOTE).is_empty(),
+        })
     }
 
     fn named(&self, prefix: &str) -> Option<Hash> {
@@ -268,6 +288,21 @@ impl ServiceKey {
         keepers: Option<&KeeperList>,
         epoch: Epoch,
     ) -> Anchor {
+        self.anchor_in(None, (roster, policy, keepers), epoch)
+    }
+
+    /// The same for a successor, whose certificate also gives the `scope` of its orders.
+    pub fn anchor_in(
+        &self,
+        scope: Option<Scope>,
+        (roster, policy, keepers): (&Roster, Option<&Policy>, Option<&KeeperList>),
+        epoch: Epoch,
+    ) -> Anchor {
+        let import = scope.map(|scope| match scope.import {
+            Some(link) => format!("{IMPORT_NOTE}{link}"),
+            None => format!("{IMPORT_NOTE}{NO_IMPORT}"),
+        });
+        let drill = scope.filter(|it| it.is_drill).map(|_| DRILL_NOTE.into());
         let notes = [
             format!("{LEDGER_NOTE}{}:epoch:{epoch}", roster.ledger),
             format!("{ROSTER_NOTE}{}", roster.hash()),
@@ -278,6 +313,7 @@ impl ServiceKey {
             .filter(|keeper| keeper.url.bytes().all(|byte| byte.is_ascii_graphic()))
             .map(|keeper| format!("{KEEPER_NOTE}{}", keeper.url));
         let notes = notes.into_iter().chain(policy).chain(list).chain(urls);
+        let notes = notes.chain(import).chain(drill);
         Anchor {
             key: self.public(),
             pem: self.certificate_with(notes).into(),

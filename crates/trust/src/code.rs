@@ -27,6 +27,18 @@ pub enum Code {
     CertificateRequired,
     UnknownKey,
     Forbidden,
+    /// The caller must sign its writes, and this one had no order. This attempt applied nothing. Send it
+    /// through a client that signs, or through `kedge gateway`.
+    SignatureRequired,
+    /// The order is malformed, signs another request, or is not by a listed key of the caller's. This
+    /// attempt applied nothing. Correct what the message names.
+    OrderInvalid,
+    /// The order is for another ledger, another import of it, or a drill. This attempt applied nothing.
+    /// Check the service's certificate, and sign the request again.
+    OrderElsewhere,
+    /// The order has expired, or is dated far ahead of the ledger's time, which is in `error.now`. This
+    /// attempt applied nothing. Check the signer's clock, and sign the request again.
+    OrderUntimely,
     NotFound,
     ReadOnly,
     MethodNotAllowed,

@@ -18,6 +18,8 @@ pub enum Format {
     V3 = 3,
     /// A payment may have an id, and the directory has keepers.
     V4 = 4,
+    /// Authors sign their requests, and the ledger has a business day.
+    V5 = 5,
 }
 
 impl Format {
@@ -50,6 +52,7 @@ impl TryFrom<u8> for Format {
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
             4 => Ok(Self::V4),
+            5 => Ok(Self::V5),
             other => Err(UnknownFormat(other)),
         }
     }

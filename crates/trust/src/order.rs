@@ -1,4 +1,4 @@
-//! An author's word for one request that writes. It belongs to format 5, which no service begins yet.
+//! An author's word for one request that writes. It belongs to format 5.
 //!
 //! An order signs the Merkle root of the request's salted items. So one item can be shown without the
 //! others, and the ledger can leave out those that are repeats.
@@ -11,16 +11,21 @@ mod authorship;
 
 use bytes::Bytes;
 use ciborium::Value;
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 pub use self::authorship::{Authored, Authorship, OrderRecord};
 use crate::envelope::{self, Fields};
 use crate::leaf::SALT_LEN;
-use crate::{Fingerprint, Hash, LedgerId, Link, OwnKey, Signature, Statement, Time};
+use crate::{Code, Fingerprint, Hash, LedgerId, Link, OwnKey, Signature, Statement, Time};
 
 /// Why an order, or what comes with it, is not believed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum OrderFault {
+    #[error("the author must sign this request, and it has no order")]
+    Missing,
+    #[error("the order's key is not listed for the request's author")]
+    OtherAuthor,
     #[error("it is not a well-formed order")]
     Malformed,
     #[error("the order's signature does not verify")]
@@ -37,6 +42,18 @@ pub enum OrderFault {
     OtherItems,
     #[error("the ledger does not have that order before this transaction")]
     NotRecorded,
+}
+
+impl OrderFault {
+    /// Under which the API refuses a request for it.
+    pub fn code(self) -> Code {
+        match self {
+            Self::Missing => Code::SignatureRequired,
+            Self::Elsewhere => Code::OrderElsewhere,
+            Self::Expired | Self::Early => Code::OrderUntimely,
+            _ => Code::OrderInvalid,
+        }
+    }
 }
 
 /// Which copy of which ledger an order is for.

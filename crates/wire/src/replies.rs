@@ -34,7 +34,7 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub precondition: Option<Box<String>>,
-    /// For a balance at a time that is still to come: the time by the service's clocks.
+    /// For a balance at a time that is still to come, or an untimely order: the time by the service's clocks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub now: Option<Box<Time>>,

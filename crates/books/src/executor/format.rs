@@ -58,7 +58,8 @@ pub(super) fn follow(state: &mut State, block: &Block) -> Result<(), Divergence>
             Link::from_bytes(leaf::body(first)).map_err(|error| diverges(&error.to_string()))?;
         Arc::make_mut(&mut state.links).push(link);
     }
-    (state.format, state.time) = (format, time);
+    state.turn_on(format);
+    state.time = time;
     Ok(())
 }
 

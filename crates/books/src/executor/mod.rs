@@ -420,7 +420,7 @@ impl Executor {
         true
     }
 
-    /// Takes orders from here on, as format 5 will, behind the ledger's back.
+    /// Changes who must sign, behind the ledger's back.
     #[cfg(feature = "faults")]
     pub fn demand_signatures(&mut self, signing: crate::Signing) {
         Arc::make_mut(&mut self.books.state.directory).signing = Some(signing);

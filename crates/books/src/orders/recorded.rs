@@ -5,8 +5,8 @@ use kedge_trust::merkle::{CompactRange, Frontier, Nodes};
 use kedge_trust::{Authorship, Hash, OrderFault, OrderRecord, Seed, Seqno};
 use rayon::prelude::*;
 
+use super::Demands;
 use super::items::Item;
-use super::{ANOTHER_BANKS, Demands};
 use crate::block::Block;
 use crate::stamp::Stamp;
 use crate::wire::{Malformed, Reader};
@@ -126,14 +126,14 @@ impl<'a> Recorded<'a> {
     fn check(&self, demands: &Demands) -> Result<(), String> {
         let signed = &self.record.signed;
         let author = signed.author().map_err(|fault| fault.to_string())?;
-        let bank = demands.admit(&signed.order, &author)?;
+        let bank = (demands.admit(&signed.order, &author)).map_err(|fault| fault.to_string())?;
         let is_only_a_turn = matches!(self.items[..], [(_, Item::Turn(..))]);
         if self
             .items
             .iter()
             .any(|(_, it)| it.bank() != bank.as_bytes())
         {
-            Err(ANOTHER_BANKS.into())
+            Err(OrderFault::OtherAuthor.to_string())
         } else if signed.order.is_atomic && !self.omitted.is_empty() && !is_only_a_turn {
             Err("part of an atomic order is left out".into())
         } else {
@@ -177,7 +177,7 @@ pub(crate) fn check(block: &Block, demands: &Demands) -> Result<(), (Seqno, Stri
         }
         has_changed |= kind == Some(Kind::Change);
         match item {
-            Some(item) => demands.admit_unsigned(item.bank()),
+            Some(item) => (demands.admit_unsigned(item.bank())).map_err(|it| it.to_string()),
             None if kind == Some(Kind::Omitted) => Err("items of no order are left out".into()),
             None => Ok(()),
         }

@@ -28,6 +28,7 @@ const TAG: &[u8] = b"kedge delta 1\n";
 const TAG_2: &[u8] = b"kedge delta 2\n";
 const TAG_3: &[u8] = b"kedge delta 3\n";
 const TAG_4: &[u8] = b"kedge delta 4\n";
+const TAG_5: &[u8] = b"kedge delta 5\n";
 /// Stands where a chunk's number would, before the changes to holds.
 const HOLDS: u32 = u32::MAX;
 
@@ -67,6 +68,7 @@ impl Delta {
             Ok(TAG_2) => (Format::V2, reader.time()?),
             Ok(TAG_3) => (Format::V3, reader.time()?),
             Ok(TAG_4) => (Format::V4, reader.time()?),
+            Ok(TAG_5) => (Format::V5, reader.time()?),
             _ => return Err(Malformed("not a delta of a known version")),
         };
         let part = |reader: &mut Reader<'_>| {
@@ -386,6 +388,7 @@ impl Changed {
             Format::V2 => [TAG_2, &state.time.encode()].concat(),
             Format::V3 => [TAG_3, &state.time.encode()].concat(),
             Format::V4 => [TAG_4, &state.time.encode()].concat(),
+            Format::V5 => [TAG_5, &state.time.encode()].concat(),
         };
         out.extend_from_slice(&self.after.0.to_le_bytes());
         out.extend_from_slice(&state.seqno().0.to_le_bytes());

@@ -83,7 +83,7 @@ impl State {
 
     /// The state before genesis, for beginning a ledger in `format`.
     pub fn new(format: Format) -> Self {
-        Self {
+        let mut state = Self {
             format,
             time: Time::UNSET,
             links: Arc::default(),
@@ -92,7 +92,17 @@ impl State {
             accounts: Accounts::default(),
             channels: Channels::default(),
             holds: Holds::default(),
+        };
+        state.turn_on(format);
+        state
+    }
+
+    /// Goes on in `format`. Format 5 begins with nobody required to sign.
+    pub(crate) fn turn_on(&mut self, format: Format) {
+        if format >= Format::V5 && self.directory.signing.is_none() {
+            Arc::make_mut(&mut self.directory).signing = Some(Default::default());
         }
+        self.format = format;
     }
 
     /// The last transaction that it reflects.

@@ -28,15 +28,21 @@ struct Service {
 }
 
 impl Service {
-    /// Every bank must sign, but for the `exempt`.
-    fn new(exempt: &[&str]) -> Self {
-        let mut leader = small(Format::V4);
+    fn in_format(format: Format) -> Self {
+        let mut leader = small(format);
         let keys = [("north", NORTH), ("south", SOUTH)].map(|(name, seed)| Change::AddBank {
             name: name.into(),
             key: own_key(seed).fingerprint(),
         });
         leader.ask(Request::Changes(keys.into()));
         leader.ask(open([account("n3", "north", "EUR", 1 << 40)]));
+        let judge = leader.executor.clone();
+        Self { leader, judge }
+    }
+
+    /// Every bank must sign, but for the `exempt`.
+    fn new(exempt: &[&str]) -> Self {
+        let mut leader = Self::in_format(Format::V5).leader;
         leader.executor.demand_signatures(Signing {
             operators: false,
             banks: true,
@@ -144,7 +150,7 @@ fn assert_refused(verdict: Result<(), String>, words: &str) {
 
 fn refusal(reply: &Reply) -> Result<(), String> {
     match reply {
-        Reply::Changes(refused) => refused.clone(),
+        Reply::OrderRefused(fault, _) => Err(fault.to_string()),
         _ => Ok(()),
     }
 }
@@ -369,8 +375,8 @@ fn an_order_counts_only_by_its_banks_listed_key_in_its_own_ledger_and_time() {
     let mut drill = sound;
     drill.scope.is_drill = true;
     for (by, order, words) in [
-        (SOUTH, sound, "another bank's"),
-        (99, sound, "no bank's"),
+        (SOUTH, sound, "not listed for"),
+        (99, sound, "not listed for"),
         (NORTH, drill, "for a drill"),
         (NORTH, dated(now), "expired"),
         (NORTH, dated(now + 2 * Order::EARLIEST), "far ahead"),
@@ -393,19 +399,45 @@ fn an_order_counts_only_by_its_banks_listed_key_in_its_own_ledger_and_time() {
     );
     let (block, _) = service.commit(&both);
     assert_eq!(service.author_of(&block, block.first.next()), Some(key));
-    assert_refused(refusal(&service.ask(NORTH, cancel("b")).1), "no bank's");
+    assert_refused(
+        refusal(&service.ask(NORTH, cancel("b")).1),
+        "not listed for",
+    );
 }
 
 #[test]
-fn no_released_format_takes_an_order() {
-    let service = Service::new(&[]);
-    let request = [service.signed(NORTH, send(&[named("a", 1)]))];
-    let mut released = service.leader.clone();
-    released.executor = service.leader.follower();
-    let judge = released.executor.clone();
-    assert_refused(refusal(&released.commit(&request)[0]), "has no orders");
-    assert_refused(
-        Service { judge, ..service }.judges(&request, |_| ()),
-        "later format",
+fn an_untimely_order_of_a_bank_that_need_not_sign_is_booked_as_unsigned() {
+    let mut service = Service::new(&["north"]);
+    let request = service.signed(NORTH, send(&[named("a", 1)]));
+    service.leader.time = Time::from_millis(service.leader.time.millis() + 60_001);
+    assert_eq!(
+        kinds(&service.commit(&[request]).0),
+        [Kind::ExtendedPayment]
     );
+}
+
+#[test]
+fn format_4_books_a_signed_request_as_unsigned_and_takes_no_orders_leaf() {
+    let mut service = Service::in_format(Format::V4);
+    let (block, _) = service.clone().ask(NORTH, send(&[named("a", 1)]));
+    assert_eq!(kinds(&block), [Kind::ExtendedPayment]);
+    let request = [service.signed(NORTH, send(&[named("a", 1)]))];
+    service
+        .leader
+        .executor
+        .demand_signatures(Signing::default());
+    assert_refused(service.judges(&request, |_| ()), "later format");
+}
+
+#[test]
+fn the_upgrade_brings_orders_and_requires_them_of_nobody() {
+    let mut service = Service::in_format(Format::V4);
+    service.commit(&[Request::Upgrade(Format::V5, Vec::new())]);
+    let unsigned = looked_up(&service.leader, send(&[named("a", 1)]));
+    assert_eq!(
+        kinds(&service.commit(&[unsigned]).0),
+        [Kind::ExtendedPayment]
+    );
+    let (block, _) = service.ask(NORTH, send(&[named("b", 1)]));
+    assert_eq!(kinds(&block), [Kind::Order, Kind::ExtendedPayment]);
 }

@@ -126,6 +126,7 @@ impl Head {
             Format::V2 => frame::of_value(Kind::Head2, &v2::Head::from(self)),
             Format::V3 => frame::of_value(Kind::Head3, &v2::Head::from(self)),
             Format::V4 => frame::of_value(Kind::Head4, &v2::Head::from(self)),
+            Format::V5 => frame::of_value(Kind::Head5, &v2::Head::from(self)),
         }
     }
 
@@ -137,6 +138,7 @@ impl Head {
             (Kind::Head2, Format::V2),
             (Kind::Head3, Format::V3),
             (Kind::Head4, Format::V4),
+            (Kind::Head5, Format::V5),
         ] {
             if frame::claims_layout(bytes, kind) {
                 let head: v2::Head = frame::deserialize(&frame::take(bytes, kind)?)?;

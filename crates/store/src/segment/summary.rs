@@ -98,7 +98,8 @@ impl Summary {
                 let kind = match format {
                     Format::V2 => Kind::Summary2,
                     Format::V3 => Kind::Summary3,
-                    _ => Kind::Summary4,
+                    Format::V4 => Kind::Summary4,
+                    _ => Kind::Summary5,
                 };
                 frame::put_value(out, kind, &stored);
                 let sections: v2::Sections = <[u64; 7]>::from(self.offsets).map(u64::to_be_bytes);
@@ -143,10 +144,14 @@ impl Trailer {
                 (frame::deserialize::<v1::Summary>(&body)?.into(), TRAILER_1)
             }
             Some(offsets) => {
-                let (kind, format) = [(Kind::Summary2, Format::V2), (Kind::Summary3, Format::V3)]
-                    .into_iter()
+                let older = [
+                    (Kind::Summary2, Format::V2),
+                    (Kind::Summary3, Format::V3),
+                    (Kind::Summary4, Format::V4),
+                ];
+                let (kind, format) = (older.into_iter())
                     .find(|(kind, _)| frame::claims_layout(&bytes, *kind))
-                    .unwrap_or((Kind::Summary4, Format::V4));
+                    .unwrap_or((Kind::Summary5, Format::V5));
                 let body = frame::take(&mut bytes, kind)?;
                 let v2::Summary { head, content } = frame::deserialize(&body)?;
                 (

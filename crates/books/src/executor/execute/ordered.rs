@@ -6,7 +6,7 @@ use kedge_trust::{Hash, OrderRecord};
 use super::Draft;
 use crate::directory::BankNumber;
 use crate::id_check::Fate;
-use crate::orders::{self, ANOTHER_BANKS, Checked, Demands};
+use crate::orders::{self, Checked, Demands};
 use crate::request::{Reply, Request};
 
 impl Draft<'_> {
@@ -17,21 +17,12 @@ impl Draft<'_> {
         demands: Option<&Demands>,
         work: impl FnOnce(&mut Self) -> Reply,
     ) -> Reply {
-        let (order, name) = (
-            request.checked_order(),
-            self.books.state.directory.bank_name(bank),
-        );
-        let admitted = match (demands, order) {
-            (None, None) => Ok(()),
-            (None, Some(_)) => Err("the ledger's format has no orders".into()),
-            (Some(demands), None) => demands.admit_unsigned(name.as_bytes()),
-            (Some(demands), Some(it)) => (demands.admit(&it.signed.order, &it.author))
-                .and_then(|by| (by == name).then_some(()).ok_or(ANOTHER_BANKS.into())),
-        };
-        match (admitted, order) {
-            (Err(why), _) => Reply::Changes(Err(why)),
-            (Ok(()), None) => work(self),
-            (Ok(()), Some(order)) => {
+        let name = self.books.state.directory.bank_name(bank);
+        // A format without orders takes a signed request as if it were unsigned.
+        match demands.map_or(Ok(None), |it| it.choose(name, request.checked_order())) {
+            Err(fault) => Reply::OrderRefused(fault, self.time().unwrap_or_default()),
+            Ok(None) => work(self),
+            Ok(Some(order)) => {
                 if let Request::Decisions(decisions) = request {
                     self.expire_named(decisions, bank);
                 }
