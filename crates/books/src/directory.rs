@@ -6,6 +6,7 @@
 
 mod change;
 mod controls;
+mod signing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
@@ -18,10 +19,10 @@ use utoipa::ToSchema;
 pub use self::change::Change;
 use self::change::MAX_CHANGE_BYTES;
 use self::controls::Controls;
+pub use self::signing::{Signers, Signing};
 use crate::approvals::Threshold;
 use crate::intent::Versions;
 use crate::limits::{self, MAX_BANKS, MAX_KEYS, MAX_URL_BYTES};
-use crate::orders::Signing;
 use crate::placement::Placement;
 use crate::wire::{self, Malformed};
 
@@ -430,6 +431,8 @@ impl Directory {
                 amount,
             } => self.set_credit_cap(bank.as_deref(), currency, *amount),
             Change::ReleaseHolds { epoch } => Ok(self.release_holds(*epoch)),
+            Change::RequireSignatures(of) => self.require_signatures(of),
+            Change::AllowUnsigned { bank } => self.set_must_sign(bank, false),
             Change::SnapshotEvery(0) => Err("snapshot_every must be at least 1".to_owned()),
             Change::SnapshotEvery(every) => {
                 Ok(std::mem::replace(&mut self.snapshot_every, *every) != *every)

@@ -66,6 +66,7 @@ enum Subject {
     CreditCaps(String),
     HoldsReleased,
     Freezes,
+    Signatures,
 }
 
 enum Effect {
@@ -110,6 +111,9 @@ impl Subject {
             }
             Change::ReleaseHolds { .. } => (Self::HoldsReleased, Effect::Sets),
             Change::Unfreeze { .. } => (Self::Freezes, Effect::Sets),
+            Change::RequireSignatures(_) | Change::AllowUnsigned { .. } => {
+                (Self::Signatures, Effect::Sets)
+            }
             Change::AcknowledgeLoss { .. }
             | Change::Approved(_)
             | Change::Roster(_)

@@ -50,7 +50,7 @@ pub use attachment::Attachment;
 pub use batch::Batch;
 pub use block::{Block, BlockHashes, HashedBlock, Records, TILE};
 pub use block_start::BlockStart;
-pub use directory::{Change, Directory, Member, Principal};
+pub use directory::{Change, Directory, Member, Principal, Signers, Signing};
 pub use effects::Effects;
 pub use executor::{
     AccountIds, BORDER, Closing, Committed, Divergence, Executor, Signer, Tally, View,
@@ -61,7 +61,7 @@ pub use id_key::{IdEntry, IdKey, IdRole};
 pub use intent::{Intent, Version};
 pub use leavers::Leaver;
 pub use limits::Invalid;
-pub use orders::{Signing, item_of};
+pub use orders::item_of;
 pub use outcome::{Outcome, Reason};
 pub use past::Past;
 pub use payment::{Group, Payment, PaymentName, PaymentRef};

@@ -9,27 +9,16 @@
 mod items;
 mod recorded;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kedge_trust::merkle::root_of;
 use kedge_trust::{Fingerprint, Hash, LedgerId, Order, OrderFault, Scope, Seed, SignedOrder, Time};
-use serde::{Deserialize, Serialize};
 
 pub use self::items::item_of;
 pub(crate) use self::recorded::{check, omissions};
 use crate::directory::{Directory, Principal};
 use crate::request::Request;
 use crate::state::State;
-
-/// Who must sign. It is part of the directory from format 5 on, and so is the order of its fields.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signing {
-    pub operators: bool,
-    /// What holds for a bank that is no exception, such as a new one.
-    pub banks: bool,
-    pub exceptions: BTreeSet<String>,
-}
 
 /// An order that is known to sign its request.
 #[derive(Debug, PartialEq, Eq)]
@@ -119,7 +108,7 @@ impl Demands {
             self.directory.signing.as_ref(),
             String::from_utf8_lossy(bank),
         );
-        match signing.is_some_and(|it| it.banks != it.exceptions.contains(&*bank)) {
+        match signing.is_some_and(|it| it.binds(&bank)) {
             true => Err(OrderFault::Missing),
             false => Ok(()),
         }

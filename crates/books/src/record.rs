@@ -17,7 +17,7 @@ pub(crate) use self::parts::{PartBytes, Parts};
 pub use self::payments::{BankId, IdRunRoot};
 pub(crate) use self::payments::{EmptyRequestRecord, PaymentRecord};
 use crate::account::AccountChange;
-use crate::directory::Change;
+use crate::directory::{Change, Signers};
 use crate::limits::MAX_AMOUNT;
 use crate::state::limits::Limit;
 use crate::wire::{self, Malformed, Put, Reader};
@@ -216,6 +216,8 @@ pub fn changes_bank(leaf: &[u8], bank: &str) -> bool {
             Change::AddBank { name, .. }
             | Change::AcknowledgeLoss { bank: name, .. }
             | Change::Stop { bank: name }
+            | Change::AllowUnsigned { bank: name }
+            | Change::RequireSignatures(Signers::Bank(name))
             | Change::LiftStop { bank: name, .. }
             | Change::CreditCap {
                 bank: Some(name), ..

@@ -272,6 +272,9 @@ pub struct Listing {
     pub stopped_banks: BTreeMap<String, u64>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub credit_caps: Vec<CreditCap>,
+    /// Who must sign. Absent before format 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signatures: Option<Signatures>,
     /// The names of the nodes that were removed, and not taken back.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removed_nodes: Vec<String>,
@@ -297,6 +300,16 @@ pub struct Listing {
     pub version: u64,
     #[schema(value_type = u64)]
     pub as_of: Seqno,
+}
+
+/// Whose writes are refused unless they are signed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Signatures {
+    pub operators: bool,
+    /// Whether a bank that is added must sign.
+    pub banks: bool,
+    /// The banks that need not sign.
+    pub unsigned: Vec<String>,
 }
 
 /// The most credit that a bank's accounts in one currency may have together.

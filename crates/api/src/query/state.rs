@@ -159,6 +159,14 @@ pub fn listing(directory: &Directory, as_of: Seqno) -> Listing {
         forget_ids_after: directory.forget_ids_after().map(u32::from),
         recover_after_ms: directory.recover_after().map(|it| it.as_millis() as u32),
         credit_caps: caps.collect(),
+        signatures: directory.signing().map(|it| kedge_wire::Signatures {
+            operators: it.operators,
+            banks: it.banks,
+            unsigned: (directory.banks().iter())
+                .filter(|bank| !it.binds(bank))
+                .cloned()
+                .collect(),
+        }),
         removed_nodes,
         removed_nodes_complete,
         forced_out: directory.forced_out().cloned().collect(),

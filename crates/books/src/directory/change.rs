@@ -9,7 +9,7 @@ use kedge_trust::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Member;
+use super::{Member, Signers};
 use crate::account::AccountChange;
 use crate::intent::Intent;
 use crate::wire;
@@ -97,7 +97,8 @@ pub enum Change {
     /// The word of that plan's replicas on which identity opened.
     #[schema(value_type = Object)]
     Opened(Box<Signed<Opened>>),
-    /// The service has reopened by a roll call, so every approval so far has lapsed.
+    /// Every approval so far has lapsed: the service has reopened by a roll call, or approvals have
+    /// been turned on.
     Reopened,
     /// Names a keeper, or gives a new URL to the one with that name and key.
     AddKeeper(Member),
@@ -166,6 +167,12 @@ pub enum Change {
         #[schema(value_type = String)]
         key: Fingerprint,
     },
+    /// From now on, a write of theirs is refused unless they have signed it.
+    RequireSignatures(Signers),
+    /// Lets that bank write without signing. An intruder on the replicas can then pay in its name.
+    AllowUnsigned {
+        bank: String,
+    },
 }
 
 impl Change {
@@ -229,6 +236,7 @@ impl Change {
             Self::TimePassed | Self::Intent(_) | Self::AccountRestated(_) => Format::V4,
             Self::AddKeeper(_) | Self::RemoveKeeper { .. } | Self::HandedOver { .. } => Format::V4,
             Self::KeeperList(_) | Self::KeeperSuccession(_) => Format::V4,
+            Self::RequireSignatures(_) | Self::AllowUnsigned { .. } => Format::V5,
             _ => Format::V1,
         }
     }

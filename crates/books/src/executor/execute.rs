@@ -239,7 +239,14 @@ impl Draft<'_> {
                 intent.account_groups.extend(groups);
                 Change::Intent(intent)
             });
-        self.record_changes(intent.iter().chain(changes), by)?;
+        // Two operators sign a plan to list a key, while one is enough. It is listed without the plan, and
+        // revoked. Once approvals are on, one of them could list it again by that plan.
+        let turns_approvals_on = self.books.state.format >= Format::V5
+            && by.is_some()
+            && directory.threshold().needed == 1
+            && (changes.iter()).any(|it| matches!(it, Change::OperatorsNeeded(2..)));
+        let lapse = turns_approvals_on.then_some(Change::Reopened);
+        self.record_changes(intent.iter().chain(changes).chain(&lapse), by)?;
         for change in &of_accounts {
             self.change_account(change, by);
         }

@@ -1,6 +1,6 @@
 //! A plan in words. Names are quoted, since whoever wrote the file chose them.
 
-use kedge_books::{Change, Member, Plan, Proposal};
+use kedge_books::{Change, Member, Plan, Proposal, Signers};
 use kedge_node::config::RecoverAfter;
 use kedge_trust::{BanksFollow, RecoveryPlan, Time};
 
@@ -180,6 +180,18 @@ fn change(change: &Change, proposal: &Proposal) -> String {
         Change::OperatorsNeeded(needed) => {
             format!("from then on, need {needed} operators' approval")
         }
+        Change::RequireSignatures(of) => {
+            let whose = match of {
+                Signers::All => "the operators and every bank".into(),
+                Signers::Operators => "the operators".into(),
+                Signers::Bank(bank) => format!("the bank {bank:?}"),
+            };
+            format!("refuse every unsigned write by {whose}")
+        }
+        Change::AllowUnsigned { bank } => format!(
+            "take unsigned writes by the bank {bank:?}, so that an intruder on the replicas could pay \
+             in its name"
+        ),
         other => format!("make the change {other:?}"),
     }
 }
