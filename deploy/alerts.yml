@@ -1,4 +1,4 @@
-# Alerts for one Kedge service, scraped as in prometheus.yml. docs/runbook.md has the next steps.
+# Alerts for one Kedge service, scraped as in prometheus.yml. Each gives its next step.
 groups:
   - name: kedge
     rules:

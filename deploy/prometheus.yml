@@ -7,7 +7,7 @@ scrape_configs:
   - job_name: kedge
     scheme: https
     tls_config:
-      # Every recovery makes a new one. Run `kedge follow` to keep it current: see docs/runbook.md.
+      # Every recovery makes a new one. Run `kedge follow` to keep it current: see docs/operator/running.md.
       ca_file: service.pem
       cert_file: monitoring.pem
       key_file: monitoring.key

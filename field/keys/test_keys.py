@@ -7,14 +7,14 @@ from pathlib import Path
 
 from rigs.service import kedge, require
 
-RUNBOOK = Path(__file__).parents[2] / "docs/runbook.md"
+SETUP = Path(__file__).parents[2] / "docs/operator/setup.md"
 
 
 def test_the_runbook_leaves_too_few_keys_in_the_office_to_approve(site):
     """The folder is copied for safe keeping. Whoever has a copy tries every key in it."""
     service = site.service(operators=3, operators_needed=2)
     holders = shutil.copytree(service.office / "operators", site.dir / "holders")
-    for command in re.findall(r"`(shred -u office/[^`]*)`", RUNBOOK.read_text()):
+    for command in re.findall(r"^shred -u office/.*", SETUP.read_text(), re.M):
         subprocess.run(command, shell=True, cwd=site.dir, check=True)
 
     plan = site.dir / "plan.json"

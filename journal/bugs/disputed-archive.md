@@ -20,7 +20,7 @@ nothing since, or if the noted runs are gone. The refusal then names the `--floo
 **Found by** models, testing recovery. The tests are in `field/archive/test_disputed_archive.py` and `field/recovery/test_rival_histories.py`.
 
 The note is written by whichever side is behind, and an idle clone is behind. So it shows a dispute, and never who is real. The
-rules are in [the internals](../../docs/internals/ledger-end.md#a-disputed-archive).
+rules are in [the internals](../designs/ledger-end.md#a-disputed-archive).
 
 | how it showed | cause | fix |
 | --- | --- | --- |

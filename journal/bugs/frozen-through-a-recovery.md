@@ -16,7 +16,7 @@ they waited for a dark spare. The service was recovered. They woke, ended that l
 It is now watched throughout, and a look with a gap in it is made again.
 
 **What no fix can reach.** Replicas that were cut off, or whose clocks stood still with them, notice no gap. They pay until a look succeeds. Until then they see what
-they would if the spares, the archive and the operator had failed, when payments must flow. Only [`sites_needed`](../../docs/sites.md) stops them, by making each payment wait for
+they would if the spares, the archive and the operator had failed, when payments must flow. Only [`sites_needed`](../../docs/operator/setup.md#choose-the-machines) stops them, by making each payment wait for
 the other side. That test, in `field/rollbacks/test_open_images.py`, is expected to fail.
 
 **Cost.** A replica that wakes answers nobody for up to a second or two if a listed node or the archive is dark. Each request reads the clock twice.

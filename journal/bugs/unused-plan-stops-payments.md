@@ -11,6 +11,6 @@ archive, and put its notice in the real one. Every replica stopped. Nothing was 
 settle payments beside the successor. Dates on the approvals would not tell the two apart, since both precede the reopening. Only a second approval after the
 run would, and lost replicas would go on paying until it came.
 
-Keepers cannot tell them apart either, since a plan that leaves a notice goes without them. [The promises](../../docs/promises.md#the-other-promises) state the limit.
+Keepers cannot tell them apart either, since a plan that leaves a notice goes without them. [The promises](../../docs/promises.md) state the limit.
 
 **Test.** `test_a_plan_that_has_lapsed_closes_no_service`, marked as a known issue. Its twin is `test_lost_replicas_that_reopened_before_the_notice_came_stop_once_it_has`.

@@ -88,7 +88,7 @@ changes of names, and no write is torn. Those cases stay with the simulation's d
 
 ## The runs at the design load
 
-The newest run is in [the promises](../../docs/promises.md#what-the-checker-measured). These were the last
+The newest run is in [the promises](../measurements/earlier-figures-checker.md#what-the-checker-measured). These were the last
 before release 0.1.0.
 
 Each run had seven replicas and an archive. 56 payers offered 33,000 payments a second, and each node
@@ -116,7 +116,7 @@ cut-off mirror to refuse. Mirrors answered 31,558 reads in those runs, all right
 reads to mirrors that were cut off: 13 got a 503, 6 the right answer once the partition was over, and
 9 no answer.
 
-On `18ef9dc`, seeds 0 to 9,999 of [the simulation](../../docs/internals/simulation.md) all passed, with
+On `18ef9dc`, seeds 0 to 9,999 of [the simulation](../designs/simulation.md) all passed, with
 173,716 faults, 10,879 recoveries and 5,573,340 acknowledged payments. On `e492bc8`, seeds 10,000 to
 12,999 all passed.
 

@@ -91,7 +91,7 @@ but for SHA-256, at 22%, which a full replay cannot skip.
 
 ## At 40 GB
 
-[The figures](../../docs/performance/replay.md) for a slow replica held, and the damaged case came to 2.3 times. A kill cost 1.9 times in both runs, which is
+[The figures](../measurements/earlier-figures-replay.md) for a slow replica held, and the damaged case came to 2.3 times. A kill cost 1.9 times in both runs, which is
 about a second whole replay. An import is tried again once the killed replica has been restarted. By reading, each new worker then shows an empty status
 before it has heard the others, so all that was done is forgotten unless one of them is late, as one was at 20 GB. Keeping the earlier ranges when publishing is
 the likely mend. On 12 GB the fault did not show with or without it, so this is not confirmed.

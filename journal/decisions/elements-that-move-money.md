@@ -2,7 +2,7 @@
 
 **Problem.** A model sent public messages through the gateway. A cover announcement paid, a transfer settled after its deadline, a question about a recall was answered "settled", and a member of another clearing system was taken for a listed one. The gateway read only what it needed to make a payment.
 
-**Method.** Every element of the header and of a transaction was listed, in pacs.008.001.07 to 13, pacs.009 07 to 12, pacs.004 09 to 11, 13 and 14, pacs.002 10 to 15 and pacs.028 02 to 06. The source was the classes that `pyiso20022` 1.6.2 generates from ISO's schemas. [The manual](../../docs/iso20022.md#elements-that-decide-whether-when-or-to-whom-money-moves) has those that decide. That also found the return of a direct debit, which moves money the other way, `SttlmAcct`, `GrpRtr`, `ILPV4`, and a report on several groups.
+**Method.** Every element of the header and of a transaction was listed, in pacs.008.001.07 to 13, pacs.009 07 to 12, pacs.004 09 to 11, 13 and 14, pacs.002 10 to 15 and pacs.028 02 to 06. The source was the classes that `pyiso20022` 1.6.2 generates from ISO's schemas. [The manual](../../docs/bank/iso20022.md) has those that decide. That also found the return of a direct debit, which moves money the other way, `SttlmAcct`, `GrpRtr`, `ILPV4`, and a report on several groups.
 
 | question | options | chosen |
 | --- | --- | --- |

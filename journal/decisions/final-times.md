@@ -9,7 +9,7 @@ payments on none of them. A statement until 2030 gave a closing balance too.
 nothing more could come before it. After a change of leader, slower clocks could date new payments before it as well.
 
 **Fix.** A read that names a time asks the leader for a commit point that settles it: a committed transaction of that time or later,
-or else a floor that a majority has stored, and an entry after it. [Statements](../../docs/internals/statements.md#times-and-bounds) has
+or else a floor that a majority has stored, and an entry after it. [Statements](../designs/statements.md#times-and-bounds) has
 the steps. A balance at a time that is still to come is refused.
 
 **Tried on paper.** Waiting for the clocks alone fails when the median steps back. An empty block cannot carry the time, since

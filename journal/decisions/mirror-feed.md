@@ -23,7 +23,7 @@ checks a second however small the blocks are.
 A binary heap by name. Two children rather than four or eight, because a mirror that has just fetched
 a snapshot owes each child the backlog since that snapshot, on the core that is also loading its
 state. That is reasoning; we did not measure a wider tree. Depth costs little: see the read times in
-[the storm figures](../../docs/performance/storm.md).
+[the storm figures](../measurements/earlier-figures-storm.md).
 
 Mirrors keep no ledger. They pass reads of history to a replica, which has to sign receipts anyway.
 

@@ -153,7 +153,7 @@ left it.
 
 ## At 500 and 988 machines
 
-[The figures](../../docs/performance/storm.md) are flat from 100 mirrors on. Three things that we feared did
+[The figures](../measurements/earlier-figures-storm.md) are flat from 100 mirrors on. Three things that we feared did
 not happen.
 
 - **Slow first packets.** Every mirror of 988 had chosen its snapshot within 0.3 s, and all chose the same.

@@ -11,7 +11,7 @@ which is only the ordinary rate. The leader reached that with under one core bus
 An entry of 4 KiB or more is compressed with Zstandard at level 1, by whichever sender needs it first, and the others
 share the result. A replica of 0.4.0 gets it plain. Disks hold what they did.
 
-This change alone, in turn, with the commands in [Peak](../../docs/performance/peak.md#with-keepers-and-on-a-slow-link), on a busy machine:
+This change alone, in turn, with the commands in [Peak](../measurements/earlier-figures-peak.md#with-keepers-and-on-a-slow-link), on a busy machine:
 
 | | plain | compressed |
 | --- | --- | --- |

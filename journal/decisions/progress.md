@@ -3,7 +3,7 @@
 **Problem.** Safety held through 134 recoveries under load, but nine schedules stopped payments until a person acted. A model, reading the code, found
 eight of them. The simulation had asked for progress only once its faults were gone, and each of the nine was a wait for something that would never come.
 
-**Decision.** A [mode of the simulation](../../docs/internals/simulation.md#faults-that-stay) picks a core that the promises call enough, and ruins the rest
+**Decision.** A [mode of the simulation](../designs/simulation.md#faults-that-stay) picks a core that the promises call enough, and ruins the rest
 for good. Waits that remain raise an alarm after ten seconds. The leader tries a recovery's first step beforehand.
 
 ## The waits

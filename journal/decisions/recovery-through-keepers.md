@@ -1,7 +1,7 @@
 # A recovery through keepers
 
 With every replica and spare destroyed under load, 0.4.0 lost 20 to 1,190 acknowledged payments in each of six runs, and 2 to 13 of 14 banks
-halted. Keepers hold those payments. This entry is about how a recovery gets them back; [the steps](../../docs/internals/recovery.md) are in the manual.
+halted. Keepers hold those payments. This entry is about how a recovery gets them back; [the steps](../designs/recovery.md) are in the manual.
 Nothing here was chosen by timing. Cost is counted in round trips.
 
 ## One state machine

@@ -4,7 +4,7 @@
 
 A recovery that starts by itself has 1 s to notice a disaster, and 1 s to finish. A needless one loses nothing, but it changes the
 identity, and hands out a new key. An election, a rolling upgrade, a planned stop and a power cut all look like silence at first.
-[The internals](../../docs/internals/keepers.md#silence) say what was built. The options were compared by counting round trips, and not timed.
+[The internals](../designs/keepers.md#silence) say what was built. The options were compared by counting round trips, and not timed.
 
 ## How a node learns that a recovery is due
 

@@ -49,7 +49,7 @@ for each new machine.
 | With no archive, a backup "of any age" was refused if it was from before the last recovery | the runbook adds `service.opening/` |
 | The status promised that two lost sites lose nothing, and the recovery then asked to accept a loss | sites.md says why |
 | Nothing said how to use a spare for one lost machine, grow the service again, or treat a lost machine that returns | each is a step |
-| "Link", "reach" and "rotation" were explained only for maintainers, or nowhere | one page of [words](../../docs/words.md) |
+| "Link", "reach" and "rotation" were explained only for maintainers, or nowhere | one page of [words](../../docs/reference/words.md) |
 
 It also found these in the program. The first three were mended, and then tried again the same way; the fourth now
 says that it lists only what the bank sent.

@@ -1,6 +1,6 @@
 # What random disasters and lasting faults found
 
-**Found by** a model, with [the simulation](../../docs/internals/simulation.md#random-disasters), in the first 300 seeds of
+**Found by** a model, with [the simulation](../designs/simulation.md#random-disasters), in the first 300 seeds of
 disasters and 500 of faults that stay. Late writes found nothing in 300 seeds. Each was seen in the simulation; those who mended them
 say in their own entries what was run on processes.
 

@@ -1,7 +1,7 @@
 # Restoring while operators approve
 
 **The problem.** A dry run through keepers restored nothing, so empty machines fetched, verified and indexed everything after the last approval. The goal is
-1 s from then until the last bank pays, at any size. [Staging](../../docs/internals/recovery.md#staging) moves the restore before it. **The goal is still missed.**
+1 s from then until the last bank pays, at any size. [Staging](../designs/recovery.md#staging) moves the restore before it. **The goal is still missed.**
 
 ## Measured
 

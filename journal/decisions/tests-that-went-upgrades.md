@@ -1,7 +1,7 @@
 # Tests that went when every service got keepers: upgrades
 
 Each ran this release beside 0.4.0 or an earlier one, in a service without keepers. This release refuses to serve that: such a service
-[goes through 0.5.0](../../docs/upgrading.md), which takes it to format 4 and gives it keepers.
+[goes through 0.5.0](../../docs/operator/upgrading.md), which takes it to format 4 and gives it keepers.
 
 | test | mechanism | its promise is now in |
 | --- | --- | --- |

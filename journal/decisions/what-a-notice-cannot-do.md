@@ -1,6 +1,6 @@
 # What a notice cannot do
 
-The last resort cannot fence keepers that are gone, so it leaves a notice in the archive. Two known issues asked more of that notice. The first is now a [stated limit](../../docs/promises.md#faults-that-need-keepers).
+The last resort cannot fence keepers that are gone, so it leaves a notice in the archive. Two known issues asked more of that notice. The first is now a [stated limit](../../docs/promises.md#if-most-keepers-are-lost-too).
 The second stays a known issue: the obvious fix is wrong, but no other is ruled out. Both tests still fail as expected.
 
 ## Lost replicas that return with most of their keepers

@@ -26,7 +26,7 @@ Two of the 24 are real losses of sites.
 | On one machine, the cut-off sites lost nothing | | A killed process's sockets deliver what they hold when the partition heals. It now heals after the recovery. |
 
 **The whole run** was made once, on 6d4ee28, with 47 cores: 3 for a replica, 2 for a spare or a mirror, 4 for S3 and 8 for the office.
-[The promises](../../docs/promises.md#what-the-checker-measured) have its figures. Offering 39,000 payments a second gave about 36,000, since some
+[The promises](earlier-figures-checker.md#what-the-checker-measured) have its figures. Offering 39,000 payments a second gave about 36,000, since some
 requests are resends. The checker's code was changed between parts 1 and 2, for the second and third rows below. Shortened rehearsals, with a network
 namespace for each machine, ran a few minutes ahead of it. Each of their three findings would have spoilt it.
 

@@ -6,7 +6,7 @@ reopening and following on 0.2.0, and storms just before 0.1.0.
 ## Reopening
 
 Seconds from the recover command to the first acknowledged payment, on separate machines.
-[Scale](../../docs/performance/scale.md) shows what the number of segments costs on one.
+[Scale](earlier-figures-scale.md) shows what the number of segments costs on one.
 
 ### Results
 
@@ -89,7 +89,7 @@ On one machine, `kedge bench reopen` times a local cluster, and `scripts/bench-r
 
 This is a projection. A reopen reads one rotation of [slices](../../docs/formats/slices.md), whose size follows the number of
 accounts and not the ledger's length, so the times above should hold for 10 million accounts. With 50 million it reads about
-[five times as much](../../docs/performance/snapshots.md). A full replay grows with the ledger, to about 50 minutes.
+[five times as much](earlier-figures-snapshots.md). A full replay grows with the ledger, to about 50 minutes.
 
 ## Following a recovery
 
@@ -116,7 +116,7 @@ minute is delayed, by seconds if many start at once. There are 10 million Zipf-s
    synced. The mirrors and the banks keep running.
 3. Two replicas' machines are destroyed. The other five start with `--hold`, since five disks of seven would
    otherwise reopen by themselves, with no recovery to measure.
-4. A script makes the dry run, two approvals and the recovery, as in the [runbook](../../docs/runbook.md#recover).
+4. A script makes the dry run, two approvals and the recovery, as in the [runbook](../../docs/operator/disaster.md#recover).
    `recover` picks the spares.
 
 The **opening** is the earliest `open under identity` in the replicas' logs. The machines' clocks agree within tens of
@@ -154,7 +154,7 @@ status and by its log. All 500 came back by themselves in every run, and none ra
 | 5 | 1.9 s | 11.1 s | 21.0 s | **28.3 s** | 28 | 292 | 7.6 MB, 51 MB |
 
 Bytes are as compressed, from the replicas' restart until 20 to 65 s after the opening. All but the pieces is
-mostly the live feed. The [budget](../../docs/mirrors.md#what-mirrors-cost-the-replicas) for pieces is twice the snapshot's
+mostly the live feed. The [budget](../../docs/operator/changes.md#nodes-and-settings) for pieces is twice the snapshot's
 plain size at once. The mirrors' state digests were not compared with the ledger's afterwards. No new payments fell due
 later than 10 s after the command (15 s in run 5), so under a load that goes on the slowest could take longer.
 

@@ -58,7 +58,7 @@ checked. The first also waited 2.6 s for replicas that had just restarted.
 
 Replicas use the same index. In four alternate runs, reopening 7 replicas with 10 million accounts from the
 oldest snapshot took 1.12 to 1.99 s before and 1.07 to 1.28 s after. The p99 of 30,000 single payments a
-second was 6.0 to 6.7 ms before, and 6.1 to 8.4 after. [The peak](../../docs/performance/peak.md) first looked
+second was 6.0 to 6.7 ms before, and 6.1 to 8.4 after. [The peak](earlier-figures-peak.md) first looked
 halved: 0.47 to 0.53 million a second, against 0.50, 0.55, 1.11 and 1.18. But both commits have a slow mode on that
 machine's disk, as does the commit that the peak was first measured on. With the ledgers in memory, it was 1.08 to 1.42 million
 before, and 1.29 to 1.51 after.

@@ -84,7 +84,7 @@ The rate was carried in every run. Single payments keep the leader's machine abo
 7 replicas and the load on one virtual machine (32 cores of AMD EPYC, one disk), at commit 40cd5c6, with
 TLS, signatures, a sync on a majority and a snapshot every 200,000 transactions. Batches hold 8,192
 payments, with one in flight for each of 14 banks, and accounts follow Zipf 0.99. Each run measures 15 s
-and passed [its audit](../../docs/performance/payments.md#method). On 10 million accounts that includes writing a whole new base.
+and passed [its audit](earlier-figures-payments.md#method). On 10 million accounts that includes writing a whole new base.
 Light work ran on up to 6 of the cores throughout, and a build on all of them during the run marked †.
 
 ### Short references

@@ -1,6 +1,6 @@
 # Disasters in regions
 
-The runs behind [the manual's figures](../../docs/performance/regions.md), of commit 2862659d. Seconds from the failure.
+The runs behind [the manual's figures](earlier-figures-regions.md), of commit 2862659d. Seconds from the failure.
 
 | fault | open | last Rust bank | quiet Python | busy Python | p90 normal | all in flight answered |
 | --- | --- | --- | --- | --- | --- | --- |

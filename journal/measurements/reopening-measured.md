@@ -2,7 +2,7 @@
 
 The designs are in [state-slices](../decisions/state-slices.md), [reopening-by-slices](../decisions/reopening-by-slices.md) and
 [recovery-protocol](../decisions/recovery-protocol.md). This is the series of measurements that steered them, on the machines of
-[the current figures](../../docs/performance/reopen.md). Each line is one to three runs, and processors on those hosts
+[the current figures](earlier-figures-reopen.md). Each line is one to three runs, and processors on those hosts
 vary by up to a factor of 2.
 
 ## 204 GB from the oldest snapshot

@@ -40,7 +40,7 @@ Seven machines of 4 cores, 10 million accounts, runs of 15 s on three sets of ma
 
 The order of the two is the opposite of what the leader's cores had suggested on one machine. Spreading adds a hop, and the
 tunnels between these machines use their cores; the batcher removes requests instead of moving them. Over ten minutes
-[the worst runs were worse](../../docs/performance/payments.md#separate-machines) than these short ones, and no run met 20 ms. The tail
+[the worst runs were worse](earlier-figures-payments.md#separate-machines) than these short ones, and no run met 20 ms. The tail
 was not profiled there.
 
 ## Feeds

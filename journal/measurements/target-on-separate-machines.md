@@ -8,7 +8,7 @@ that machine's memory, nor the ledger on its disk, and it has no links to fill.
 The least that answers it is a machine for each of 7 replicas, 3 spares and 5 keepers, one for the banks, and enough disks for the archive. Seven empty machines, and
 those for the mirrors, join only for their runs.
 
-**The answer** is in [the manual](../../docs/performance/disaster.md). An unattended recovery does not grow with the ledger, but takes 2.2 to 3.6 s. One onto empty machines is far from
+**The answer** is in [the manual](earlier-figures-disaster.md). An unattended recovery does not grow with the ledger, but takes 2.2 to 3.6 s. One onto empty machines is far from
 its goal. A second service of 10 million accounts ran while the large ledger was made, which took 880 s, and verified. It carried the mirrors: at 100 million, 500 of them would need 1,000 cores for their memory.
 
 Each machine sent the banks' machine a datagram every 4 ms. The failure is the earliest last one, less the 15 ms that it travelled.

@@ -1,7 +1,7 @@
 # A disaster without keepers
 
 These figures are of release 0.3.0, on separate machines. Mirrors have since been rebuilt, and the figures that involve them have not been
-measured again. [With keepers](../../docs/performance/disaster.md) no disaster here loses a payment.
+measured again. [With keepers](earlier-figures-disaster.md) no disaster here loses a payment.
 
 Seconds from the operator's first command, the dry run, through two scripted approvals, to the first payment of the last
 of 14 banks. The banks hold only the old certificate, and nobody acts at a bank or a mirror.
@@ -52,7 +52,7 @@ first, and 20 mirrors of one core beside the third; neither is lost with it. The
 `banks_follow = "approved"` with two of three operators. The banks offer 30,000 payments a second throughout, in batches of 10. Lost machines drop
 all packets, from 10 s before the first command, or 14 s for the last row. Unless a bank has halted, every payment is read back afterwards.
 
-The machines are like [those for reopening](../../docs/performance/reopen.md#method). The two tables are of commit 9a328e0, but for the large site and the runs with 1, which are of 6eed21d. The power cut and the 500 mirrors were
+The machines are like [those for reopening](earlier-figures-reopen.md#method). The two tables are of commit 9a328e0, but for the large site and the runs with 1, which are of 6eed21d. The power cut and the 500 mirrors were
 measured [earlier in that release](disasters-measured.md), with two dry runs and a slower search.
 
 ```
@@ -60,4 +60,4 @@ kedge bench payments --dir office --accounts 10000000 --seconds 1
 kedge bench disaster --dir office --accounts 10000000 --batch 10 --before 60 -- ./operator.sh
 ```
 
-`operator.sh` is the [runbook's](../../docs/runbook.md) dry run with its plan, two approvals and `recover --approved`.
+`operator.sh` is the [runbook's](../../docs/operator/disaster.md) dry run with its plan, two approvals and `recover --approved`.

@@ -10,7 +10,7 @@
 //!
 //! A node that lacks runs asks a keeper that has them.
 //!
-//! `docs/internals/ids.md` has the design, and `docs/formats/ids.md` the files.
+//! `journal/designs/ids.md` has the design, and `docs/formats/ids.md` the files.
 
 mod copies;
 mod cover;

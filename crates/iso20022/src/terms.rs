@@ -1,5 +1,5 @@
 //! The elements, beside its agents and its amount, that say whether, when and on which accounts a
-//! transfer settles. `docs/iso20022.md` lists them, and those that are left to the payee's bank.
+//! transfer settles. `docs/bank/iso20022.md` lists them, and those that are left to the payee's bank.
 
 use chrono::{DateTime, FixedOffset, NaiveDate, NaiveDateTime, NaiveTime, TimeDelta, Utc};
 

@@ -7,7 +7,7 @@ use super::machines::Machines;
 use super::verdict::{Witness, count_of, names};
 
 const WITHOUT_KEEPERS: &str = "It has no keepers, so losing its replicas and spares together would \
-    lose acknowledged payments and halt banks; see docs/keepers.md.";
+    lose acknowledged payments and halt banks; see docs/operator/upgrading.md.";
 
 /// What the newest leader has heard from them.
 pub fn heard<'a>(nodes: &[Witness<'a>]) -> Option<&'a KeepersHeard> {

@@ -186,7 +186,7 @@ fn stopped(replicas: &[&Witness]) -> String {
     if old.clone().next().is_some() {
         return format!(
             "An upgrade is under way, and whether payments commit cannot be told: {} still run \
-             release 0.1.0. Finish it as docs/upgrading.md says. No recovery is needed.",
+             release 0.1.0. Finish it as docs/operator/upgrading.md says. No recovery is needed.",
             names(old.map(|status| status.name.as_str()))
         );
     }

@@ -2,7 +2,7 @@
 //!
 //! Each test searches all that can happen within a budget of faults, and finds the promises kept.
 //! It then leaves safeguards out one at a time, and must find a promise broken in the same search.
-//! `docs/internals/model.md` says what the model covers.
+//! `journal/designs/model.md` says what the model covers.
 
 mod approved;
 mod consensus;

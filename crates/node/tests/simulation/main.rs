@@ -1,6 +1,6 @@
 //! Whole replicas and the recover command, on a fake network and disks that fail, from a seed.
 //!
-//! `docs/internals/simulation.md` says what is real here, what is checked, and how to replay a seed.
+//! `journal/designs/simulation.md` says what is real here, what is checked, and how to replay a seed.
 
 mod aftermath;
 mod banks;

@@ -113,7 +113,7 @@ fn explain(error: io::Error, member: &Member) -> io::Error {
 fn no_common_version(member: &Member) -> io::Error {
     let message = format!(
         "{} at {} speaks none of this program's protocol versions; run the same release on both \
-         machines (docs/upgrading.md)",
+         machines (docs/operator/upgrading.md)",
         member.name, member.url
     );
     io::Error::new(io::ErrorKind::Unsupported, message)

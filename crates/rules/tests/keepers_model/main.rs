@@ -2,7 +2,7 @@
 //!
 //! Each test searches all that can happen within its bounds, and finds the promises kept and a goal
 //! reached. It then leaves safeguards out one at a time, and must find a promise broken in the same
-//! search. `docs/internals/model.md` says what the model covers. `--nocapture` prints each trace.
+//! search. `journal/designs/model.md` says what the model covers. `--nocapture` prints each trace.
 
 mod break_in;
 mod keeper;

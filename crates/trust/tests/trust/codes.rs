@@ -5,9 +5,8 @@ use strum::VariantArray;
 
 #[test]
 fn every_code_has_its_next_step_in_the_docs() {
-    let read = |page| std::fs::read_to_string(format!("../../docs/{page}")).unwrap();
-    let pages = read("refusals.md") + &read("api.md");
-    let rows: Vec<_> = pages.lines().filter(|line| line.starts_with('|')).collect();
+    let page = std::fs::read_to_string("../../docs/reference/errors.md").unwrap();
+    let rows: Vec<_> = page.lines().filter(|line| line.starts_with('|')).collect();
     for code in Code::VARIANTS {
         let name = format!("`{code}`");
         assert!(rows.iter().any(|row| row.contains(&name)), "{name}");

@@ -1,0 +1,173 @@
+"""Each reader types the commands of the manual's pages, and gets the output that they show.
+
+The tests do only what the pages ask for in words, such as starting a machine.
+"""
+
+import json
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from rigs.manual import ROOT, Reader, blocks, pages
+from rigs.service import KEEPERS, LONG, SAMPLE, expect, free_port, kedge, require, table, within
+
+SETUP, APPROVALS, RUNNING, DISASTER, CHANGES, ARCHIVE, LAST_RESORT = (
+    f"docs/operator/{name}.md"
+    for name in ("setup", "approvals", "running", "disaster", "changes", "archive", "last-resort")
+)
+PAYING, FILES, READING, HOLDS, ISO, FOLLOWING, RECONCILING = (
+    f"docs/bank/{name}.md"
+    for name in ("paying", "files", "reading", "holds", "iso20022", "following", "reconciling")
+)
+HOSTING, AUDITING, HTTP = "docs/hosting-a-keeper.md", "docs/auditing.md", "docs/reference/http.md"
+OPERATORS = [HOSTING, SETUP, APPROVALS, RUNNING, AUDITING, DISASTER, LAST_RESORT, RECONCILING]
+BANKS = [PAYING, FILES, READING, HOLDS, ISO, HTTP, FOLLOWING]
+# They need no service but their own.
+ALONE = ["README.md", "docs/maintainer/local.md"]
+MACHINES = "Add, replace or remove machines"
+
+
+@pytest.fixture
+def reader(site):
+    with Reader(site.dir) as reader:
+        yield reader
+        for cluster in site.dir.glob("*/cluster.json"):
+            kedge("cluster", "down", "--dir", cluster.parent)
+
+
+def test_every_page_with_commands_has_a_reader():
+    with_commands = {str(page.relative_to(ROOT)) for page in pages() if blocks(page)}
+    assert with_commands == {*OPERATORS, CHANGES, ARCHIVE, *BANKS, *ALONE}
+
+
+def add_tables(reader, service, *names):
+    service.names += names
+    service.ports |= {name: free_port() for name in names}
+    with (reader.dir / "cluster.toml").open("a") as file:
+        file.writelines(table(service.role(name), name, service.ports[name]) for name in names)
+
+
+def lose(service, *names):
+    service.kill(*names)
+    service.names = [name for name in service.names if name not in names]
+
+
+def await_calm(service):
+    """The pages ask for this before each change of machines."""
+
+    def is_calm():
+        verdict = kedge("status", "--dir", service.office).json.get("verdict", "")
+        spares = sum(service.status(name).get("role") == "spare" for name in service.names)
+        warm = f"{spares} of {spares} spares are warm" if spares else ""
+        return "5 of 5 keepers work" in verdict and warm in verdict
+
+    require(service.opens() and within(LONG, is_calm), "the service is not at its ease")
+
+
+def set_up(site, reader, *edits):
+    """The sample service, on loopback. On a busy machine it must not recover by itself."""
+    service = site.machines(site.dir / "office", [*SAMPLE, *KEEPERS, "mirror1", "mirror2"])
+    text = (ROOT / "deploy/cluster.toml").read_text()
+    for name, port in service.ports.items():
+        address = f'url = "https://127.0.0.1:{port}"\nlisten = "127.0.0.1:{port}"'
+        text = re.sub(f'(name = "{name}"\n)url = .*', rf"\1{address}", text)
+    (site.dir / "archive").mkdir()
+    for setting, value in (("archive", f'"{site.dir}/archive"'), ("recover_after", '"1h"'), *edits):
+        text = re.sub(f"(?m)^{setting} = .*", f"{setting} = {value}", text)
+    (site.dir / "cluster.toml").write_text(text)
+    reader.do(HOSTING)
+    for name in KEEPERS[1:]:
+        require(kedge("key", "new", site.dir / name).ok, "no key")
+    reader.do(SETUP, "Make the keys")
+    for name in KEEPERS:
+        (site.dir / f"{name}.key").rename(service.node(name) / "node.key")
+    service.start()
+    await_calm(service)
+    reader.do(SETUP, "Make a first payment")
+    return service
+
+
+def test_an_operator_sets_up_a_service_and_survives_each_disaster(site, reader):
+    service = set_up(site, reader)
+    for file in (service.office / "operators").glob("operator?.*"):
+        shutil.copy(file, site.dir)
+    shutil.copy(service.identity, site.dir)
+    for kind in ("pem", "key"):
+        shutil.copy(service.office / f"banks/nordbank.{kind}", site.dir / f"bank.{kind}")
+    reader.do(SETUP)
+    reader.do(APPROVALS)
+
+    reader.places = {
+        "https://kedge1.example.com:7400": f"https://127.0.0.1:{service.ports['replica1']}",
+        "/var/lib/kedge": service.node("replica1"),
+        "/backup/kedge": site.dir / "backup",
+        "service.pem --cert monitoring": "prometheus/service.pem --cert monitoring",
+    }
+    (site.dir / "prometheus").mkdir()
+    monitored = Path(shutil.copy(service.identity, site.dir / "prometheus"))
+    await_calm(service)
+    for heading in ("Check the service", "Monitor it", "Back up", "Drill"):
+        reader.do(RUNNING, heading)
+    reader.do(AUDITING)
+    await_calm(service)
+    add_tables(reader, service, "spare4")
+    reader.do(RUNNING, MACHINES, count=1)
+    service.start()
+    reader.do(RUNNING, MACHINES)
+    await_calm(service)
+
+    lose(service, *SAMPLE, "spare4")
+    add_tables(reader, service, "spare5", "spare6", "spare7")
+    reader.do(DISASTER, "Prepare clean machines")
+    service.start()
+    reader.do(DISASTER)
+    is_followed = within(LONG, lambda: monitored.read_text() == service.identity.read_text())
+    expect(is_followed, "Prometheus to have the new certificate", monitored.read_text())
+    await_calm(service)
+
+    lose(service, *KEEPERS)
+    add_tables(reader, service, "keeper6", "keeper7", "keeper8")
+    reader.do(LAST_RESORT, count=1)
+    service.start()
+    reader.do(LAST_RESORT)
+
+    url = f"https://127.0.0.1:{service.ports['spare5']}"
+    fingerprint = within(LONG, lambda: service.status("spare5").get("fingerprint"))
+    reader.variables = {"URL": url, "FINGERPRINT": fingerprint}
+    reader.do(RECONCILING)
+    balance = kedge("balance", "--dir", service.office, "S1")
+    expect(balance.json.get("balance") == 1250, "the first payment to have survived", balance)
+    reader.expect_done(OPERATORS)
+
+
+def test_an_operator_changes_keys_limits_and_the_archive(site, reader):
+    """These pages leave the approvals out."""
+    service = set_up(site, reader, ("operators_needed", 1), ("banks_follow", '"lossless"'))
+    reader.places = {"/mnt/archive": site.dir / "archive"}
+    reader.do(ARCHIVE)
+    reader.do(CHANGES)
+    account = kedge("balance", "--dir", service.office, "N1")
+    expect(account.json.get("credit_limit") == 250_000, "the new limit", account)
+
+
+def test_a_bank_pays_and_reads(site, reader):
+    (site.dir / "examples").symlink_to(ROOT / "examples")
+    reader.do(PAYING)
+    trial = site.dir / "trial"
+    for file in (trial / "service.pem", *trial.glob("banks/bank01.*")):
+        shutil.copy(file, site.dir)
+    paid = kedge("payment", "--dir", trial, "--as", "bank01", "invoice-8")
+    url = json.loads((trial / "cluster.json").read_text())["nodes"][0]["url"]
+    reader.variables = {"SEQNO": str(paid.json["seqno"]), "URL": url}
+    reader.places = {"127.0.0.1:20022": f"127.0.0.1:{free_port()}"}
+    for page in BANKS[1:]:
+        reader.do(page)
+    urls = site.dir / "replicas.txt"
+    expect(within(LONG, urls.exists) and url in urls.read_text(), "the replicas' URLs", "none")
+
+
+@pytest.mark.parametrize("page", ALONE)
+def test_a_trial_on_one_machine(reader, page):
+    reader.do(page)
