@@ -34,7 +34,7 @@ use tokio_util::sync::CancellationToken;
 use super::caller::{HungUp, ProvenKey};
 use super::error::ApiError;
 use super::shares::{Holder, Portion};
-use super::writes::{Forced, GivenPrecondition};
+use super::writes::{Forced, GivenPrecondition, order_in};
 use super::{Api, body, https_threads, routes};
 
 pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -201,6 +201,9 @@ impl Connection {
         }
         if (head.headers.get(FORCE_HEADER)).is_some_and(|value| value == "true") {
             request.extensions_mut().insert(Forced);
+        }
+        if let Some(order) = order_in(&head.headers) {
+            request.extensions_mut().insert(order);
         }
         request.extensions_mut().insert(ProvenKey(self.key));
         request

@@ -7,6 +7,7 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{self, Path, State};
 use axum::http::Uri;
 use kedge_books::{Fate, PaymentId, Principal, Request, Transaction};
+use kedge_protocol::Submission;
 use kedge_tasks::offload;
 use kedge_wire::{LookedUp, LookupRequest, PaymentResult, from_json};
 use serde::Deserialize;
@@ -17,7 +18,7 @@ use super::caller::Caller;
 use super::error::ApiError;
 use super::query::{HistoryQuery, IdQuery, Query};
 use super::reads::{JSON, Parameters, Reply, ask, reply, with_checkpoint};
-use super::writes::{Writer, receive, respond};
+use super::writes::{Writer, offered_order, receive, respond};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -72,14 +73,16 @@ pub(super) async fn cancel(
     id: Result<Path<String>, PathRejection>,
     http: extract::Request,
 ) -> Reply {
+    let order = offered_order(&http);
     let (mut caller, _) = receive(&api, http, Writer::Bank).await?;
     let (Principal::Bank(bank), id) = (&caller.principal, parsed(&id?)?) else {
         unreachable!("only a bank's request is received");
     };
-    let done = api
-        .service
-        .submit(caller.key, Request::cancel(bank, id))
-        .await?;
+    let submission = Submission {
+        order,
+        ..Submission::new(caller.key, Request::cancel(bank, id))
+    };
+    let done = api.service.submit_as(submission).await?;
     match done.reply {
         kedge_books::Reply::Fates(fates) => match fates[..] {
             [refused @ Fate::Refused(_)] => {

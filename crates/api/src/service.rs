@@ -10,7 +10,7 @@ use kedge_trust::{Admission, Checkpoint, Code, Fingerprint, Lineage, Seqno};
 pub use kedge_wire::{Progress, Readiness, Role, Status};
 
 use super::query::{Answer, Query};
-pub use kedge_protocol::Acknowledgement;
+pub use kedge_protocol::{Acknowledgement, Submission};
 
 /// Ends once the caller may have work done for a read, or with the reason why it may not.
 pub type Turn<'a> = BoxFuture<'a, Result<(), Refusal>>;
@@ -90,26 +90,24 @@ pub trait Service: Send + Sync + 'static {
 
     /// Applies a request. `Ok` is the acknowledgement. After `outcome_unknown` it may have been
     /// applied; after any other refusal it never will be. The leader refuses with `unknown_key`
-    /// if its directory no longer lists `key`, the caller's, in a role that may ask for this.
+    /// if its directory no longer lists the caller's key in a role that may ask for this.
+    async fn submit_as(&self, submission: Submission) -> Result<Acknowledgement, Refusal>;
+
+    /// With no order, and no check of a removal.
     async fn submit_with(
         &self,
         key: Fingerprint,
         request: Request,
         precondition: Option<Precondition>,
-    ) -> Result<Acknowledgement, Refusal>;
-
-    /// The same, but a removal is refused if it would leave too few replicas to reopen after a
-    /// restart.
-    async fn submit_checked(
-        &self,
-        key: Fingerprint,
-        request: Request,
-        precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal> {
-        self.submit_with(key, request, precondition).await
+        let submission = Submission {
+            precondition,
+            ..Submission::new(key, request)
+        };
+        self.submit_as(submission).await
     }
 
-    /// With no precondition, and no check.
+    /// With no precondition either.
     async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
         self.submit_with(key, request, None).await
     }

@@ -9,18 +9,21 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{self, FromRequestParts, Path, State};
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use kedge_books::limits::MAX_CHANNELS;
-use kedge_books::{Batch, Change, Payment, Precondition, Principal, Reply, Request};
+use kedge_books::{Batch, Change, OfferedOrder, Payment, Precondition, Principal, Reply, Request};
 use kedge_peer::tls::host_and_port;
-use kedge_protocol::Refusal;
+use kedge_protocol::{Refusal, Removals, Submission};
 use kedge_tasks::offload;
 use kedge_trust::{Code, Epoch, Seqno};
 use kedge_wire::{
     AccountChangeResult, AccountChangesRequest, AccountResult, AccountsRequest, Acknowledged,
-    Applied, ChangesRequest, DecisionsRequest, PaymentResult, PaymentResults, PaymentsRequest,
-    Recoveries, Results, from_json,
+    Applied, ChangesRequest, DecisionsRequest, ORDER_HEADER, PaymentResult, PaymentResults,
+    PaymentsRequest, Recoveries, Results, SEED_HEADER, from_json,
 };
 
 use super::caller::Caller;
@@ -64,6 +67,23 @@ pub(super) struct GivenPrecondition(pub(super) Result<Precondition, &'static str
 /// Marks a request with [`kedge_wire::FORCE_HEADER`].
 #[derive(Clone)]
 pub(super) struct Forced;
+
+/// What the headers of an order hold, if there are any. One that is no base64url is left empty: the leader
+/// refuses that, unless its format has no orders.
+pub(super) fn order_in(headers: &HeaderMap) -> Option<OfferedOrder> {
+    let [order, seed] = [ORDER_HEADER, SEED_HEADER].map(|name| {
+        let decoded = URL_SAFE_NO_PAD.decode(headers.get(name)?);
+        Some(decoded.unwrap_or_default().into())
+    });
+    (order.is_some() || seed.is_some()).then(|| OfferedOrder {
+        order: order.unwrap_or_default(),
+        seed: seed.unwrap_or_default(),
+    })
+}
+
+pub(super) fn offered_order(http: &extract::Request) -> Option<OfferedOrder> {
+    http.extensions().get().cloned()
+}
 
 /// Who may make a kind of write.
 #[derive(Clone, Copy)]
@@ -216,6 +236,7 @@ pub(super) async fn write(
     parser: Parser,
 ) -> Result<Response, ApiError> {
     let precondition = http.extensions().get().map(|GivenPrecondition(it)| *it);
+    let order = offered_order(&http);
     let is_forced = http.extensions().get::<Forced>().is_some();
     let (caller, json) = receive(api, http, parser.writer()).await?;
     let precondition = precondition.transpose().map_err(ApiError::malformed)?;
@@ -227,13 +248,18 @@ pub(super) async fn write(
     };
     let items = request.items();
     let asked = request.paying_bank().map(|_| request.clone());
-    let done = match request.removes_a_log_holder() && !is_forced {
-        true => api
-            .service
-            .submit_checked(caller.key, request, precondition),
-        false => api.service.submit_with(caller.key, request, precondition),
+    let removals = match request.removes_a_log_holder() && !is_forced {
+        true => Removals::Checked,
+        false => Removals::Forced,
     };
-    let done = done.await?;
+    let submission = Submission {
+        key: caller.key,
+        request,
+        precondition,
+        removals,
+        order,
+    };
+    let done = api.service.submit_as(submission).await?;
     Ok(with_checkpoint(
         respond(api, done.reply, items, asked)?,
         done.checkpoint,

@@ -19,6 +19,8 @@ use crate::wire::{self, Malformed, Put, Reader};
 pub const TILE: u64 = 256;
 /// Bytes of leaves that are worth waking other threads for.
 const LARGE_BYTES: usize = 96 << 10;
+/// Checking an order's signature takes about as long as executing this many bytes.
+const ORDER_BYTES: usize = 16 << 10;
 /// Set in an encoded block's count if a stamp follows it. No format 1 block holds that many leaves.
 const STAMPED: u32 = 1 << 31;
 
@@ -176,6 +178,20 @@ impl Block {
     /// Whether the block is worth more than one thread.
     pub(crate) fn is_large(&self) -> bool {
         self.records.len() >= LARGE_BYTES
+    }
+
+    /// About how much work it is to judge the block, as a number of bytes of unsigned payments.
+    pub fn effort(&self) -> usize {
+        let is_order = |record: &&[u8]| leaf::kind(record) == Some(leaf::Kind::Order);
+        match self.is_large() {
+            true => self.records.len(),
+            false => self.records.len() + ORDER_BYTES * self.records().filter(is_order).count(),
+        }
+    }
+
+    /// Whether judging the block is worth more than one thread.
+    pub(crate) fn is_laborious(&self) -> bool {
+        self.effort() >= LARGE_BYTES
     }
 
     /// Hashes the leaves, in parallel if there are enough.

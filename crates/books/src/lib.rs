@@ -61,7 +61,7 @@ pub use id_key::{IdEntry, IdKey, IdRole};
 pub use intent::{Intent, Version};
 pub use leavers::Leaver;
 pub use limits::Invalid;
-pub use orders::item_of;
+pub use orders::{OfferedOrder, item_of};
 pub use outcome::{Outcome, Reason};
 pub use past::Past;
 pub use payment::{Group, Payment, PaymentName, PaymentRef};

@@ -11,14 +11,44 @@ mod recorded;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kedge_trust::merkle::root_of;
 use kedge_trust::{Fingerprint, Hash, LedgerId, Order, OrderFault, Scope, Seed, SignedOrder, Time};
+use serde::{Deserialize, Serialize};
 
 pub use self::items::item_of;
 pub(crate) use self::recorded::{check, omissions};
 use crate::directory::{Directory, Principal};
 use crate::request::Request;
 use crate::state::State;
+
+/// What a request's two headers held. Only the leader reads them, so that no node checks a signature twice.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OfferedOrder {
+    pub order: Bytes,
+    pub seed: Bytes,
+}
+
+impl OfferedOrder {
+    pub fn of(signed: &SignedOrder, seed: &Seed) -> Self {
+        Self {
+            order: signed.to_bytes().into(),
+            seed: Bytes::copy_from_slice(&seed.0),
+        }
+    }
+
+    /// Parses it without verifying it.
+    pub fn read(&self) -> Result<(SignedOrder, Seed), OrderFault> {
+        let seed = (self.seed[..].try_into()).map_err(|_| OrderFault::Malformed)?;
+        Ok((SignedOrder::from_bytes(&self.order)?, Seed(seed)))
+    }
+}
+
+impl std::fmt::Debug for OfferedOrder {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("OfferedOrder")
+    }
+}
 
 /// An order that is known to sign its request.
 #[derive(Debug, PartialEq, Eq)]
@@ -28,6 +58,14 @@ pub(crate) struct Checked {
     pub seed: Seed,
     /// Of each item.
     pub hashes: Vec<Hash>,
+}
+
+impl Checked {
+    /// About how many bytes its leaf has.
+    pub fn weight(&self) -> usize {
+        let signature = &self.signed.signature;
+        160 + signature.key.len() + signature.signature.len()
+    }
 }
 
 impl Request {

@@ -132,10 +132,11 @@ impl Request {
     /// About how many bytes it adds to a block, for bounding queues and blocks.
     pub fn weight(&self) -> usize {
         const RECORD: usize = 128;
-        match self {
+        let own = match self {
             Self::Payments(batch) => batch.weight(),
             _ => self.items() * RECORD,
-        }
+        };
+        own + self.checked_order().map_or(0, |order| order.weight())
     }
 }
 

@@ -297,10 +297,7 @@ impl AppendOnly {
         let next = self.ledger.window.read().next_block(first);
         let (entries, end) = next.expect("what is not sealed is in memory");
         let hashed = (self.hashes.lock()).pop_front_if(|(index, _)| *index == end.entry.index);
-        let (bytes, mut hashes) = (
-            entries.iter().map(Entry::encoded_len).sum(),
-            hashed.unzip().1,
-        );
+        let (bytes, mut hashes) = (machine::effort(&entries), hashed.unzip().1);
         let follow = move |machine: &mut Machine| {
             (entries.iter()).try_for_each(|it| {
                 machine.follow_hashed(it, hashes.take_if(|_| it.id == end.entry))

@@ -47,6 +47,12 @@ pub async fn with<T: Send + 'static>(
     }
 }
 
+/// What executing another node's `entries` counts for in [`with`].
+pub fn effort(entries: &[Entry]) -> usize {
+    let blocks = entries.iter().filter_map(Entry::block);
+    blocks.map(|block| block.effort()).sum()
+}
+
 pub fn next_index(after: Option<EntryId>) -> Index {
     Index(after.map_or(0, |id| id.index.0 + 1))
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use kedge_api::query::{Answer, Query};
-use kedge_api::service::{Acknowledgement, PeerKind, Service, Status};
-use kedge_books::{Precondition, Principal, Request};
+use kedge_api::service::{Acknowledgement, PeerKind, Service, Status, Submission};
+use kedge_books::Principal;
 use kedge_node_follow::{Search, unless_announcement, unless_inquiry};
 use kedge_peer::Stream;
 use kedge_protocol::{AnchorFile, Refusal};
@@ -142,12 +142,7 @@ impl Service for MirrorNode {
         Some(directory.keeper_list(&identity)?.version)
     }
 
-    async fn submit_with(
-        &self,
-        _: Fingerprint,
-        _: Request,
-        _: Option<Precondition>,
-    ) -> Result<Acknowledgement, Refusal> {
+    async fn submit_as(&self, _: Submission) -> Result<Acknowledgement, Refusal> {
         let message = "this node is a mirror; send writes to a replica";
         Err(Refusal::new(Code::ReadOnly, message))
     }

@@ -75,6 +75,17 @@ pub struct Reading {
     pub floor: Option<Time>,
 }
 
+impl Reading {
+    /// What this program says at `time`.
+    pub fn at(time: Time) -> Self {
+        Self {
+            time,
+            newest_format: kedge_trust::Format::NEWEST.into(),
+            floor: None,
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct VoteAsked {
     pub vote: Vote,

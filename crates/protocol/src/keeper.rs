@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::request::requests;
 use super::steps::{Authority, KeeperReport, KeptSuccessor};
-use crate::Entries;
+use crate::{Entries, Reading};
 
 /// A keeper's fence, with its record of a successor.
 pub type Ending = keepers::Ending<KeptSuccessor, Authority>;
@@ -42,7 +42,7 @@ requests! {
         Plead(Plea) -> (),
         VouchForPolicy(VouchForPolicy) -> Signature,
         FindIds(FindIds) -> IdMatches,
-        KeepTimed(KeepTimed) -> (Answer, Time),
+        KeepTimed(KeepTimed) -> (Answer, Reading),
         AgreeToChange(AgreeToChange) -> Awaited,
     }
 }
@@ -57,7 +57,7 @@ pub struct Keep {
     pub pulse: Option<Pulse>,
 }
 
-/// The same from version 4 on. The keeper adds the latest time that a block may have.
+/// The same from version 4 on. The keeper adds the latest time that a block may have, and its newest format.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct KeepTimed(pub Keep);
 

@@ -41,6 +41,7 @@ requests! {
         CouldRelease(CouldRelease) -> bool,
         CannotSend(CannotSend) -> (),
         TimeSync(TimeSync) -> std::time::Duration,
+        SubmitAll(SubmitAll) -> Vec<Result<Acknowledgement, crate::Refusal>>,
     }
 }
 
@@ -129,6 +130,54 @@ pub struct Submit(
     pub Option<kedge_books::Precondition>,
     pub Option<Removals>,
 );
+
+/// The same with their orders, from [`kedge_peer::Version::V4`] on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SubmitAll(pub Vec<Submission>);
+
+/// A request, with all that its caller said about it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Submission {
+    /// The caller's.
+    pub key: Fingerprint,
+    pub request: kedge_books::Request,
+    pub precondition: Option<kedge_books::Precondition>,
+    pub removals: Removals,
+    pub order: Option<kedge_books::OfferedOrder>,
+}
+
+impl Submission {
+    /// With no precondition, no check and no order.
+    pub fn new(key: Fingerprint, request: kedge_books::Request) -> Self {
+        Self {
+            key,
+            request,
+            precondition: None,
+            removals: Removals::Forced,
+            order: None,
+        }
+    }
+}
+
+impl Submit {
+    /// For a leader of release 0.5.0, whose format has no orders. `None` if there is nothing to ask.
+    pub fn of(all: Vec<Submission>) -> Option<Self> {
+        let first = all.first()?;
+        let (key, precondition, removals) = (first.key, first.precondition, first.removals);
+        let requests = all.into_iter().map(|it| it.request).collect();
+        Some(Self(key, requests, precondition, Some(removals)))
+    }
+
+    pub fn into_submissions(self) -> Vec<Submission> {
+        let Self(key, requests, precondition, removals) = self;
+        let submission = |request| Submission {
+            precondition,
+            removals: removals.unwrap_or(Removals::Checked),
+            ..Submission::new(key, request)
+        };
+        requests.into_iter().map(submission).collect()
+    }
+}
 
 /// Whether the leader is to judge that a removal leaves enough replicas at work.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

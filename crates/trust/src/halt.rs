@@ -65,7 +65,7 @@ impl Halt {
             Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } => {
                 link.claims().operators_replaced.then(|| {
                     Self::invalid(format!(
-                        "identity {identity} says that root on the replicas replaced the operators"
+                        "identity {identity} says that root on the replicas replaced the operators, or that it is an import"
                     ))
                 })
             }

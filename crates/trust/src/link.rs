@@ -37,6 +37,7 @@ pub struct Endorsement {
     /// Why the recovery took the parent's ledger to be complete.
     pub completeness: Completeness,
     /// No operator that the ledger lists asked for the recovery: root on the replicas named another.
+    /// Every import says so too, unless release 0.5.0 or an earlier one made it.
     #[serde(default)]
     pub operators_replaced: bool,
 }

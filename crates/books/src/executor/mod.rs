@@ -294,16 +294,21 @@ impl Executor {
         let header = BlockHeader::peek(&block.signature)
             .map_err(|_| diverges("the block's header is unreadable"))?;
         let time = block.stamp.map(|it| it.time).unwrap_or_default();
-        if let Some(demands) = Demands::of(&self.books.state, header.ledger, time) {
-            orders::check(block, &demands).map_err(|(seqno, why)| Divergence::at(seqno, why))?;
-        }
+        let demands = Demands::of(&self.books.state, header.ledger, time);
+        let at_once = at_once || (demands.is_some() && block.is_laborious());
+        let check = || {
+            demands
+                .as_ref()
+                .map_or(Ok(()), |it| orders::check(block, it))
+        };
         // The count is unchecked as yet, and every leaf takes two bytes at least.
         let mut effects = self.journal((block.count as usize).min(block.records.len() / 2));
         let mut settle = || replay::replay(&mut self.books, block, &mut effects);
-        let (settled, hashed) = match at_once {
-            true => rayon::join(settle, hash),
-            false => (settle(), hash()),
+        let (settled, (hashed, ordered)) = match at_once {
+            true => rayon::join(settle, || rayon::join(hash, check)),
+            false => (settle(), (hash(), check())),
         };
+        let settled = (ordered.map_err(|(seqno, why)| Divergence::at(seqno, why))).and(settled);
         hashed.grow(&mut effects.frontier);
         let HashedBlock {
             leaf_hashes, tiles, ..

@@ -183,7 +183,11 @@ pub(crate) fn check(block: &Block, demands: &Demands) -> Result<(), (Seqno, Stri
         }
     })?;
     let fault = |it: &Recorded<'_>| it.check(demands).err().map(|why| (it.seqno, why));
-    orders.par_iter().find_map_first(fault).map_or(Ok(()), Err)
+    let first = match block.is_laborious() {
+        true => orders.par_iter().find_map_first(fault),
+        false => orders.iter().find_map(fault),
+    };
+    first.map_or(Ok(()), Err)
 }
 
 impl Block {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kedge_api as api;
 use kedge_api::query::{Answer, Query};
 use kedge_api::service::PeerKind;
-use kedge_api::service::{Acknowledgement, Readiness, Role, Service, Status};
+use kedge_api::service::{Acknowledgement, Readiness, Role, Service, Status, Submission};
 use kedge_books::{Outcome, Payment, Precondition, Principal, Reply, Request, TurnedBack};
 use kedge_client::wire::SignedCheckpoint;
 use kedge_client::{Client, Settings};
@@ -226,12 +226,12 @@ impl Service for Node {
         lineage.ok_or_else(|| Refusal::catching_up("it keeps no ledger"))
     }
 
-    async fn submit_with(
-        &self,
-        _: Fingerprint,
-        request: Request,
-        precondition: Option<Precondition>,
-    ) -> Result<Acknowledgement, Refusal> {
+    async fn submit_as(&self, submission: Submission) -> Result<Acknowledgement, Refusal> {
+        let Submission {
+            request,
+            precondition,
+            ..
+        } = submission;
         let Request::Payments(batch) = request else {
             let mut script = self.script.lock();
             script.preconditions.push(precondition);

@@ -7,9 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::Request;
-use kedge_protocol::{Acknowledgement, Refusal, Removals};
-use kedge_trust::Fingerprint;
+use kedge_protocol::{Acknowledgement, Refusal, Submission};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -24,8 +22,7 @@ const MOST_IN_A_CALL: usize = 1024;
 const GAP: Duration = Duration::from_millis(1);
 
 pub type Forwarded = (
-    Fingerprint,
-    Request,
+    Submission,
     oneshot::Sender<Result<Acknowledgement, Refusal>>,
 );
 
@@ -33,16 +30,16 @@ pub async fn run(engine: Arc<Engine>, mut waiting: mpsc::Receiver<Forwarded>) {
     let (mut round, mut calls) = (Vec::new(), JoinSet::new());
     while waiting.recv_many(&mut round, MOST_IN_A_CALL).await > 0 {
         let mut by_key = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
-        for (key, request, responder) in round.drain(..) {
+        for (request, responder) in round.drain(..) {
             by_key
-                .entry(key)
+                .entry(request.key)
                 .or_default()
                 .extend([(request, responder)]);
         }
-        for (key, (requests, responders)) in by_key {
+        for (requests, responders) in by_key.into_values() {
             let engine = engine.clone();
             calls.spawn(async move {
-                let replies = engine.forward(key, requests, None, Removals::Forced).await;
+                let replies = engine.forward(requests).await;
                 for (responder, reply) in responders.into_iter().zip(replies) {
                     let _ = responder.send(reply);
                 }

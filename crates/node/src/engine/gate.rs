@@ -106,7 +106,7 @@ impl Engine {
         let (core, previous, entries) =
             (self.core.clone(), append.previous, append.entries.to_vec());
         let bytes = |machine: &Machine| match machine.has_passed(previous) {
-            true => append.entries.iter().map(Entry::encoded_len).sum(),
+            true => machine::effort(&append.entries),
             false => usize::MAX,
         };
         if first.index != next_index(previous) {

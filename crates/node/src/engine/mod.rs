@@ -25,6 +25,7 @@ mod log;
 mod members;
 mod nearest;
 mod opened;
+mod orders;
 mod outbound;
 mod pace;
 mod packer;

@@ -18,25 +18,9 @@ const FORCE: &str = "If a node must go now, as when its keys are stolen, add --f
     `Kedge-Force: true`. Where operators must approve, that takes a new plan with --force";
 
 impl Engine {
-    /// Applies a request that another replica has passed on.
-    pub async fn propose_forwarded(
-        &self,
-        key: Fingerprint,
-        request: Request,
-        precondition: Option<Precondition>,
-        removals: Option<Removals>,
-    ) -> Result<Acknowledgement, Refusal> {
-        if removals == Some(Removals::Forced) || !request.removes_a_log_holder() {
-            return self
-                .propose(key, request, precondition, Removals::Forced)
-                .await;
-        }
-        Box::pin(self.propose_checked(key, request, precondition)).await
-    }
-
     /// Applies a request here, as the leader, unless it leaves too few nodes at work. One such is
     /// judged at a time, by the directory at the end of the log.
-    pub async fn propose_checked(
+    pub(super) async fn propose_checked(
         &self,
         key: Fingerprint,
         request: Request,

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use kedge_peer::Version;
 use kedge_protocol::Refusal;
 use kedge_protocol::{
     self as protocol, Acknowledgement, Confirm, Confirmed, Connection, LogEnd, Removals,
-    ServiceCall, Submit,
+    Request as _, ServiceCall, Submission, Submit, SubmitAll,
 };
 
 use crate::host::Host;
@@ -37,68 +38,45 @@ impl Engine {
         key: Fingerprint,
         request: Request,
     ) -> Result<Acknowledgement, Refusal> {
-        self.submit_with(key, request, None).await
+        self.submit_as(Submission::new(key, request)).await
     }
 
-    pub async fn submit_with(
-        &self,
-        key: Fingerprint,
-        request: Request,
-        precondition: Option<Precondition>,
-    ) -> Result<Acknowledgement, Refusal> {
+    pub async fn submit_as(&self, submission: Submission) -> Result<Acknowledgement, Refusal> {
         if self.is_leading() {
-            return self
-                .propose(key, request, precondition, Removals::Forced)
-                .await;
+            return self.propose_one(submission).await;
         }
-        let reply = if request.weight() < forward::SMALL_BYTES
-            && precondition.is_none()
-            && !self.may_be_slow(&request)
+        let reply = if submission.request.weight() < forward::SMALL_BYTES
+            && submission.precondition.is_none()
+            && submission.removals == Removals::Forced
+            && !self.may_be_slow(&submission.request)
         {
             let (responder, reply) = oneshot::channel();
-            let queued = self.forwarded.try_send((key, request, responder));
+            let queued = self.forwarded.try_send((submission, responder));
             queued.map_err(not_queued)?;
             reply.await.ok()
         } else {
-            Box::pin(self.forward(key, vec![request], precondition, Removals::Forced))
-                .await
-                .pop()
+            Box::pin(self.forward(vec![submission])).await.pop()
         };
         reply.unwrap_or_else(|| Err(Refusal::outcome_unknown()))
     }
 
-    /// The same for a removal, which the leader is to check first.
-    pub async fn submit_checked(
-        &self,
-        key: Fingerprint,
-        request: Request,
-        precondition: Option<Precondition>,
-    ) -> Result<Acknowledgement, Refusal> {
-        if self.is_leading() {
-            return self.propose_checked(key, request, precondition).await;
-        }
-        let mut replies = self
-            .forward(key, vec![request], precondition, Removals::Checked)
-            .await;
-        (replies.pop()).unwrap_or_else(|| Err(Refusal::outcome_unknown()))
-    }
-
-    /// Passes requests to the leader in one call, and gives the answer to each.
+    /// Passes one key's requests to the leader in one call, and gives the answer to each. One that has a
+    /// precondition, or a removal to check, comes alone.
     pub(super) async fn forward(
         &self,
-        key: Fingerprint,
-        requests: Vec<Request>,
-        precondition: Option<Precondition>,
-        removals: Removals,
+        all: Vec<Submission>,
     ) -> Vec<Result<Acknowledgement, Refusal>> {
-        let has_ids = requests.iter().any(Request::has_ids);
-        let (count, call) = (
-            requests.len(),
-            Submit(key, requests, precondition, Some(removals)),
-        );
-        let replies = self
-            .ask_leader(call, Host::forwarding_connection, COMMIT_TIMEOUT)
-            .await;
+        let (count, has_ids) = (all.len(), all.iter().any(|it| it.request.has_ids()));
+        let call = |leader: Arc<Connection>| async move {
+            let call = match leader.version().await? >= Version::V4 {
+                true => SubmitAll(all).under(self.core.identity),
+                false => Submit::of(all)
+                    .expect("there is one")
+                    .under(self.core.identity),
+            };
+            leader.ask(&call, COMMIT_TIMEOUT).await
+        };
+        let replies = self.call_leader(Host::forwarding_connection, call).await;
         if replies.as_ref().is_err_and(nearest::is_silence) {
             self.doubts_leader.store(true, Relaxed);
         }
@@ -300,20 +278,30 @@ impl Engine {
             .await
     }
 
-    /// Gives up as soon as another replica leads, since a paused leader never answers.
     pub(super) async fn ask_leader<R: protocol::Request<Family = ServiceCall>>(
         &self,
         request: R,
         connect: fn(&Host, &Member) -> Arc<Connection>,
         idle_timeout: Duration,
     ) -> Result<R::Reply, Refusal> {
+        let call = request.under(self.core.identity);
+        let ask = |leader: Arc<Connection>| async move { leader.ask(&call, idle_timeout).await };
+        self.call_leader(connect, ask).await
+    }
+
+    /// Gives up as soon as another replica leads, since a paused leader never answers.
+    async fn call_leader<T, F: Future<Output = Result<T, Refusal>>>(
+        &self,
+        connect: fn(&Host, &Member) -> Arc<Connection>,
+        call: impl FnOnce(Arc<Connection>) -> F,
+    ) -> Result<T, Refusal> {
         let leader = self.leader().ok_or_else(Refusal::no_leader)?;
         let connection = connect(&self.core.host, &leader);
-        let call = request.under(self.core.identity);
+        let id = connection.id();
         tokio::select! {
             biased;
-            reply = connection.ask(&call, idle_timeout) => reply,
-            () = self.until_leader(|now| now != Some(connection.id())) => Err(Refusal::outcome_unknown()),
+            reply = call(connection) => reply,
+            () = self.until_leader(|now| now != Some(id)) => Err(Refusal::outcome_unknown()),
         }
     }
 }

@@ -271,7 +271,7 @@ async fn lead(
 ) -> Option<Edit> {
     let release = &engine.core.log.release;
     engine.hear_keepers(tip.entry).await;
-    engine.core.hear_voters(tip.format).await;
+    engine.core.hear_voters(tip.format, &tip.directory).await;
     let mut in_flight = FuturesUnordered::new();
     let mut signed_commit = Seqno(0);
     let mut last_made = Instant::now();
@@ -279,7 +279,7 @@ async fn lead(
     loop {
         let applied = engine.core.applied.borrow().seqno;
         let is_unsigned = in_flight.is_empty() && applied > signed_commit;
-        let own = match engine.core.due_upgrade(tip.format) {
+        let own = match engine.core.due_upgrade(tip.format, &tip.directory) {
             Some(format) => {
                 tracing::info!("the ledger goes on in format {format}");
                 Some(Request::Upgrade(format, engine.core.chain.links().to_vec()))

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kedge_books::Stamp;
+use kedge_books::{Directory, Member, Stamp};
 use kedge_protocol::Reading;
 use kedge_rules::clocks::Clocks;
 use kedge_rules::keepers::verdict::latest_time_of;
@@ -43,8 +43,8 @@ struct Heard {
 pub struct Stamps {
     /// Each follower's last.
     readings: Mutex<BTreeMap<ReplicaId, Heard>>,
-    /// The latest time that each keeper takes, and when it said so.
-    keepers: Mutex<BTreeMap<ReplicaId, (Time, Instant)>>,
+    /// The latest time and format that each keeper takes, and when it said so.
+    keepers: Mutex<BTreeMap<ReplicaId, (Reading, Instant)>>,
     /// Held while a leaf that makes a time final is on its way, so that other reads share it.
     pub settling: tokio::sync::Mutex<()>,
     /// While a hold is open: a time of the ledger's, and when this leader first saw it.
@@ -70,7 +70,7 @@ impl Stamps {
         *self.paced_from.lock() = None;
     }
 
-    pub fn note_keeper(&self, keeper: ReplicaId, latest: Time) {
+    pub fn note_keeper(&self, keeper: ReplicaId, latest: Reading) {
         self.keepers.lock().insert(keeper, (latest, Instant::now()));
     }
 
@@ -94,11 +94,7 @@ impl Stamps {
 
 impl Core {
     pub fn reading(&self) -> Reading {
-        Reading {
-            time: (self.host.setup.clock)(),
-            newest_format: Format::NEWEST.into(),
-            floor: None,
-        }
+        Reading::at((self.host.setup.clock)())
     }
 
     pub(super) fn note_reading(&self, follower: ReplicaId, reading: Reading, asked: Instant) {
@@ -131,10 +127,10 @@ impl Core {
         if lists.voters().is_empty() || !LeadersHeedTheKeepersClocks.is_kept() {
             return Some(Time::MAX);
         }
-        let now = |(id, (time, heard)): (&ReplicaId, &(Time, Instant))| {
+        let now = |(id, (latest, heard)): (&ReplicaId, &(Reading, Instant))| {
             (
                 *id,
-                Time::from_millis(time.millis() + heard.elapsed().as_millis() as u64),
+                Time::from_millis(latest.time.millis() + heard.elapsed().as_millis() as u64),
             )
         };
         latest_time_of(
@@ -157,33 +153,50 @@ impl Core {
         })
     }
 
-    /// The format that a ledger in `format` must move to now: the newest, once every voter and listed
-    /// spare can write it.
+    /// The format that a ledger in `format`, with that `directory`, must move to now: the newest, once
+    /// every voter, spare and keeper has said that it can write it.
     ///
     /// Nothing is served before format 4, which only a drill of an old ledger has yet to reach. That step
     /// waits for no voter, since every program that can talk to this one writes it.
-    pub(super) fn due_upgrade(&self, format: Format) -> Option<Format> {
-        let can_write =
-            |id| (self.reading_of(id)).is_some_and(|it| it.newest_format >= Format::NEWEST.into());
-        let due = match format < Format::NEWEST && self.log_holders().into_iter().all(can_write) {
+    pub(super) fn due_upgrade(&self, format: Format, directory: &Directory) -> Option<Format> {
+        let can_write = |newest| newest >= Some(Format::NEWEST.into());
+        let due = match format < Format::NEWEST && self.formats(directory).all(can_write) {
             true => Format::NEWEST,
             false => Format::V4,
         };
         (format < due).then_some(due)
     }
 
-    /// Gives the voters that were not needed to elect this leader a moment to be heard, if the
+    /// The newest format of each node that holds the log, if it has said.
+    fn formats(&self, directory: &Directory) -> impl Iterator<Item = Option<u8>> {
+        let id = |node: &Member| ReplicaId::of(&node.key);
+        let (mut replicas, mut keepers) = (self.voters(), self.log.release.keeper_lists().voters());
+        replicas.extend(directory.spares().map(id));
+        // A drill has no keepers, though its directory names the service's.
+        keepers.extend(
+            directory
+                .keepers()
+                .filter(|_| !self.chain.is_drill())
+                .map(id),
+        );
+        let of_keeper = |id| self.stamps.keepers.lock().get(&id).map(|(it, _)| *it);
+        let readings = replicas.into_iter().map(|id| self.reading_of(id));
+        (readings.chain(keepers.into_iter().map(of_keeper))).map(|it| Some(it?.newest_format))
+    }
+
+    /// Gives the nodes that were not needed to elect this leader a moment to be heard, if the
     /// first block depends on them.
-    pub(super) async fn hear_voters(&self, format: Format) {
+    pub(super) async fn hear_voters(&self, format: Format, directory: &Directory) {
         let began = Instant::now();
-        let clocks_agree = || self.clocks().is_some_and(|clocks| clocks.agree());
-        while self
-            .voters()
-            .into_iter()
-            .any(|id| self.reading_of(id).is_none())
-            && ((format < Format::NEWEST && began.elapsed() < FORMAT_TIMEOUT)
-                || (!clocks_agree() && began.elapsed() < CLOCK_TIMEOUT))
-        {
+        let awaits_format = || {
+            (format < Format::NEWEST && began.elapsed() < FORMAT_TIMEOUT)
+                && self.formats(directory).any(|newest| newest.is_none())
+        };
+        let awaits_clock = || {
+            (began.elapsed() < CLOCK_TIMEOUT && !self.clocks().is_some_and(|it| it.agree()))
+                && (self.voters().into_iter()).any(|id| self.reading_of(id).is_none())
+        };
+        while awaits_format() || awaits_clock() {
             sleep(POLL_INTERVAL).await;
         }
     }
@@ -223,12 +236,6 @@ impl Core {
         }
         let heard = self.stamps.readings.lock().get(&replica).copied();
         heard.filter(|heard| heard.came.elapsed() < READING_LIFE)
-    }
-
-    fn log_holders(&self) -> BTreeSet<ReplicaId> {
-        let mut holders = self.voters();
-        holders.extend((self.directory.load().spares()).map(|spare| ReplicaId::of(&spare.key)));
-        holders
     }
 
     fn voters(&self) -> BTreeSet<ReplicaId> {

@@ -8,7 +8,9 @@ use kedge_protocol::keeper::{
     AgreeToChange, AskEntries, AskLineage, AwaitSilence, FindIds, Greet, HasHistory, Introduce,
     Keep, KeepTimed, KeeperCall, Plea, Probe, VouchForPolicy,
 };
-use kedge_protocol::{AskHoldings, Call, FetchEntries, Refusal, ReplicaCall, Reply, Request};
+use kedge_protocol::{
+    AskHoldings, Call, FetchEntries, Reading, Refusal, ReplicaCall, Reply, Request,
+};
 use kedge_rules::keepers::Answer;
 use kedge_rules::rights::{self, FileReader};
 use kedge_trust::{Code, Fingerprint};
@@ -37,7 +39,7 @@ impl Keeper {
             }
             Call::Keeper(identity, KeeperCall::KeepTimed(KeepTimed(keep))) => {
                 let answer = self.keep_for((caller, was_known), identity, keep).await;
-                let latest = self.latest_time();
+                let latest = Reading::at(self.latest_time());
                 Some(async move { KeepTimed::reply(Ok((answer.await?, latest))) }.boxed())
             }
             // A node that stops may not wait for the answer.

@@ -8,9 +8,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use kedge_api::query::{Answer, Query};
 use kedge_api::service::{
-    Acknowledgement, PeerKind, Readiness, Role, Service, Status, no_ancestor, no_succession_yet,
+    Acknowledgement, PeerKind, Readiness, Role, Service, Status, Submission, no_ancestor,
+    no_succession_yet,
 };
-use kedge_books::{Precondition, Principal, Request};
+use kedge_books::Principal;
 use kedge_node_follow as follow;
 use kedge_peer::{self as peer, Stream};
 use kedge_protocol::{Call, Refusal};
@@ -186,12 +187,7 @@ impl Service for Keeper {
         self.lineage_from(from.unwrap_or_else(|| self.identity()))
     }
 
-    async fn submit_with(
-        &self,
-        _: Fingerprint,
-        _: Request,
-        _: Option<Precondition>,
-    ) -> Result<Acknowledgement, Refusal> {
+    async fn submit_as(&self, _: Submission) -> Result<Acknowledgement, Refusal> {
         Err(not_a_replica())
     }
 

@@ -15,10 +15,10 @@ use kedge_books::Member;
 use kedge_local::{LogReader, end_of};
 use kedge_peer::Version;
 use kedge_protocol::keeper::{Delivery, HasHistory, Keep, KeepTimed, Pulse};
-use kedge_protocol::{Connection, Refusal, Request};
+use kedge_protocol::{Connection, Reading, Refusal, Request};
 use kedge_rules::keepers::{Answer, End};
 use kedge_store::{Entry, EntryId};
-use kedge_trust::{Checkpoint, Fingerprint, Seqno, Term, Time};
+use kedge_trust::{Checkpoint, Fingerprint, Format, Seqno, Term, Time};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::engine::release::{Lies, Turn};
@@ -82,18 +82,23 @@ async fn keep_feeding(engine: &Engine, term: Term, connection: &Connection) {
     }
 }
 
-/// Gives the wait for the answer, and for the latest time that the keeper takes. One of 0.5.0 takes any.
+/// Gives the wait for the answer, and for the latest time and format that the keeper takes. One of 0.5.0
+/// takes any time.
 async fn send(
     connection: &Connection,
     identity: Fingerprint,
     keep: Keep,
-) -> Result<impl Future<Output = Result<(Answer, Time), Refusal>> + use<>, Refusal> {
+) -> Result<impl Future<Output = Result<(Answer, Reading), Refusal>> + use<>, Refusal> {
     Ok(if connection.version().await? >= Version::V4 {
         let call = KeepTimed(keep).under(identity);
         Either::Left(connection.send(&call, CALL_TIMEOUT).await)
     } else {
         let answer = connection.send(&keep.under(identity), CALL_TIMEOUT).await;
-        Either::Right(answer.map_ok(|answer| (answer, Time::MAX)))
+        let reading = Reading {
+            newest_format: Format::V4.into(),
+            ..Reading::at(Time::MAX)
+        };
+        Either::Right(answer.map_ok(move |answer| (answer, reading)))
     })
 }
 
@@ -236,8 +241,8 @@ impl Feed<'_> {
         }
     }
 
-    fn note(&mut self, asked: Asked, (answer, latest): (Answer, Time)) -> Result<(), Refusal> {
-        let (log, end) = (&self.core.log, answer.end);
+    fn note(&mut self, asked: Asked, (answer, reading): (Answer, Reading)) -> Result<(), Refusal> {
+        let (log, end, latest) = (&self.core.log, answer.end, reading.time);
         if answer.keeper != self.connection.id() {
             return Err(Refusal::catching_up("it answers for another keeper"));
         }
@@ -249,7 +254,7 @@ impl Feed<'_> {
             HEARTBEAT
         };
         self.sent = self.sent.max(end).filter(|_| !answer.is_fenced);
-        self.core.stamps.note_keeper(answer.keeper, latest);
+        self.core.stamps.note_keeper(answer.keeper, reading);
         let next = end.and_then(|it| log.window.read().time_after(it.entry.index));
         let waits = next.is_some_and(|it| it.millis() > latest.millis() + BRIEF_WAIT_MILLIS);
         log.release.note_waiting(answer.keeper, waits);

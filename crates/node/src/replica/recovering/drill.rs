@@ -15,8 +15,8 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use async_trait::async_trait;
 use kedge_api::query::{Answer, Query};
-use kedge_api::service::{Acknowledgement, PeerKind, Service, Status};
-use kedge_books::{Member, Precondition, Principal, Request};
+use kedge_api::service::{Acknowledgement, PeerKind, Service, Status, Submission};
+use kedge_books::{Member, Principal};
 use kedge_node_follow::{KeyCheck, members};
 use kedge_peer::Stream;
 use kedge_protocol::{RecoveryStep, Refusal, Reply};
@@ -355,22 +355,8 @@ impl Service for Port {
         self.https().keepers_version()
     }
 
-    async fn submit_checked(
-        &self,
-        key: Fingerprint,
-        request: Request,
-        precondition: Option<Precondition>,
-    ) -> Result<Acknowledgement, Refusal> {
-        (self.https().submit_checked(key, request, precondition)).await
-    }
-
-    async fn submit_with(
-        &self,
-        key: Fingerprint,
-        request: Request,
-        precondition: Option<Precondition>,
-    ) -> Result<Acknowledgement, Refusal> {
-        self.https().submit_with(key, request, precondition).await
+    async fn submit_as(&self, submission: Submission) -> Result<Acknowledgement, Refusal> {
+        self.https().submit_as(submission).await
     }
 
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {

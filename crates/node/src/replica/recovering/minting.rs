@@ -14,8 +14,8 @@ use kedge_rules::keepers::listing;
 use kedge_store::{Membership, ReplicaId};
 use kedge_trust::{
     Anchor, BanksFollow, Chain, Completeness, Epoch, Fingerprint, Format, Hash, KeeperList,
-    LedgerId, Lineage, LineageRecords, Link, Policy, PublicKey, Roster, RosterEntry, Signature,
-    Signed, Statement,
+    LedgerId, Lineage, LineageRecords, Link, Policy, PublicKey, Roster, RosterEntry, Scope,
+    Signature, Signed, Statement,
 };
 
 use super::{approvals, bridging};
@@ -246,17 +246,16 @@ pub fn mint(
     );
     let policy = add_first_policy(&directory, &mut changes, identity.fingerprint());
     let epoch_plan = EpochPlan {
-        operators_replaced: operators.is_some_and(|it| it.are_replaced),
+        // An import says so even under the same operators, or a test copy's orders would pay in the original.
+        operators_replaced: operators.is_some_and(|it| it.are_replaced || step.replace_keys),
         ..finished.epoch_plan(step.completeness, Membership::of(step.replicas), changes)
     };
     let opening = finished.succeed_by(&signer, epoch_plan)?;
     host.setup.vault.put(&signer.key)?;
-    let (successor, minter) = (
-        signer
-            .key
-            .anchor_with_keepers(&roster, policy.as_ref(), keepers.as_ref(), epoch),
-        host.setup.key,
-    );
+    let links = [finished.chain.links(), opening.head.link.as_slice()].concat();
+    let named = (&roster, policy.as_ref(), keepers.as_ref());
+    let successor = (signer.key).anchor_in(Some(Scope::of(ledger, &links)), named, epoch);
+    let minter = host.setup.key;
     let installation = installation(&successor, &opening, *log, minter);
     Ok(Minted {
         certificate: successor.pem().into(),

@@ -12,7 +12,7 @@ use kedge_protocol::{
     CannotSend, Certify, CommitTime, Compare, Confirm, CouldRelease, Dismiss, FetchEntries,
     FetchKey, FileCall, Inclusion, LeaveToken, LogEnd, LogStart, MayBeVouchedFor, OwnEvidence,
     Permit, Ping, PreVote, Promise, Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll,
-    ServiceCall, SignOpened, SignRoster, Submit, TakeOver, TimeSync, VoteAsked, Vouch,
+    ServiceCall, SignOpened, SignRoster, Submit, SubmitAll, TakeOver, TimeSync, VoteAsked, Vouch,
 };
 use kedge_rules::clearance::Clearance;
 use kedge_rules::rights::{FileReader, KeyHolder, Peer};
@@ -289,12 +289,11 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         ServiceCall::Redeem(asked) => {
             Redeem::reply(planned_stop::honour(replica, engine, caller, asked).await)
         }
-        ServiceCall::Submit(Submit(key, requests, precondition, removals)) => {
-            let propose = |request| engine.propose_forwarded(key, request, precondition, removals);
-            Submit::reply(Ok(futures::future::join_all(
-                requests.into_iter().map(propose),
-            )
-            .await))
+        ServiceCall::Submit(all) => {
+            Submit::reply(Ok(engine.propose_all(all.into_submissions()).await))
+        }
+        ServiceCall::SubmitAll(SubmitAll(all)) => {
+            SubmitAll::reply(Ok(engine.propose_all(all).await))
         }
         ServiceCall::SignRoster(SignRoster(next)) => SignRoster::reply(engine.sign_roster(&next)),
         ServiceCall::SignFirstList(never) | ServiceCall::SignPolicy(never) => match never {},

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use kedge_api::query::{self, Answer, Query};
-use kedge_api::service::{Acknowledgement, PeerKind, Progress, Readiness, Role, Service, Status};
-use kedge_books::{Directory, Precondition, Principal, Request, View};
+use kedge_api::service::{
+    Acknowledgement, PeerKind, Progress, Readiness, Role, Service, Status, Submission,
+};
+use kedge_books::{Directory, Principal, View};
 use kedge_node_follow as follow;
 use kedge_peer::{self as peer, Stream};
 use kedge_protocol::{Refusal, Reply};
@@ -281,26 +283,11 @@ impl Service for Replica {
         )
     }
 
-    async fn submit_checked(
-        &self,
-        key: Fingerprint,
-        request: Request,
-        precondition: Option<Precondition>,
-    ) -> Result<Acknowledgement, Refusal> {
+    async fn submit_as(&self, submission: Submission) -> Result<Acknowledgement, Refusal> {
         let running = self.serving()?;
-        let write = running.engine.submit_checked(key, request, precondition);
-        running.while_awake(write).await
-    }
-
-    async fn submit_with(
-        &self,
-        key: Fingerprint,
-        request: Request,
-        precondition: Option<Precondition>,
-    ) -> Result<Acknowledgement, Refusal> {
-        let running = self.serving()?;
-        let write = running.engine.submit_with(key, request, precondition);
-        running.while_awake(write).await
+        running
+            .while_awake(running.engine.submit_as(submission))
+            .await
     }
 
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {

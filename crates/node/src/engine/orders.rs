@@ -1,0 +1,75 @@
+//! The leader checks callers' orders before it queues their requests.
+//!
+//! Invariant: the sequencer checks no signature, and a follower that passes a request on checks none
+//! before it judges the block.
+
+use futures::future::join_all;
+use kedge_books::Reply;
+use kedge_protocol::{Acknowledgement, Refusal, Removals, Submission};
+use kedge_tasks::offload;
+use kedge_trust::{OrderFault, Time};
+use rayon::prelude::*;
+
+use super::{Engine, forward};
+
+/// A submission whose order has been taken into its request, or else what is wrong with that order.
+type Opened = (Submission, Option<OrderFault>);
+
+impl Engine {
+    /// Applies a caller's request here, as the leader.
+    pub(super) async fn propose_one(&self, asked: Submission) -> Result<Acknowledgement, Refusal> {
+        let opened = match is_slow(&asked) {
+            true => offload(|| open(asked)).await,
+            false => open(asked),
+        };
+        self.propose_opened(opened).await
+    }
+
+    /// The same for those that another replica has passed on.
+    pub async fn propose_all(&self, all: Vec<Submission>) -> Vec<Result<Acknowledgement, Refusal>> {
+        let orders = all.iter().filter(|it| it.order.is_some()).count();
+        let opened: Vec<_> = match orders > 1 || all.iter().any(is_slow) {
+            true => offload(|| all.into_par_iter().map(open).collect()).await,
+            false => all.into_iter().map(open).collect(),
+        };
+        join_all(opened.into_iter().map(|it| self.propose_opened(it))).await
+    }
+
+    async fn propose_opened(&self, (asked, fault): Opened) -> Result<Acknowledgement, Refusal> {
+        // Release 0.5.0 reads no order, so a ledger that it may still lead refuses none.
+        if let Some(fault) = fault.filter(|_| self.core.directory.load().signing().is_some()) {
+            let (reply, checkpoint) = (Reply::OrderRefused(fault, Time::UNSET), None);
+            return Ok(Acknowledgement { reply, checkpoint });
+        }
+        let Submission {
+            key,
+            request,
+            precondition,
+            removals,
+            ..
+        } = asked;
+        match removals == Removals::Checked && request.removes_a_log_holder() {
+            true => Box::pin(self.propose_checked(key, request, precondition)).await,
+            false => {
+                self.propose(key, request, precondition, Removals::Forced)
+                    .await
+            }
+        }
+    }
+}
+
+/// Whether hashing its items would delay other callers' requests.
+fn is_slow(asked: &Submission) -> bool {
+    asked.order.is_some() && asked.request.weight() >= forward::SMALL_BYTES
+}
+
+fn open(mut asked: Submission) -> Opened {
+    let is_a_banks = asked.request.paying_bank().is_some();
+    let Some(offered) = asked.order.take().filter(|_| is_a_banks) else {
+        return (asked, None);
+    };
+    match (offered.read()).and_then(|(order, seed)| asked.request.clone().signed(order, seed)) {
+        Ok(request) => (Submission { request, ..asked }, None),
+        Err(fault) => (asked, Some(fault)),
+    }
+}
