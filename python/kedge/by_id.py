@@ -76,7 +76,7 @@ class ById(ABC):
         except Halted as halted:
             halted.in_doubt |= not are_new
             raise
-        if [it.get("id") for it in results] != [_as_recorded(it["id"]) for it in sent]:
+        if [it.get("id") for it in results] != [as_recorded(it["id"]) for it in sent]:
             raise OutcomeUnknown(ANOTHER)
         return [Outcome.from_json(result) for result in results]
 
@@ -104,7 +104,7 @@ class ById(ABC):
         while asked := list(ids[len(found) : len(found) + MOST_IDS]):
             part = self.call("/v1/payments/lookup", {"ids": asked}).json()["payments"]
             if not 0 < len(part) <= len(asked) or any(
-                it and it.get("id") != _as_recorded(own)
+                it and it.get("id") != as_recorded(own)
                 for it, own in zip(part, asked, strict=False)
             ):
                 raise KedgeError(ANOTHER)
@@ -117,11 +117,11 @@ class ById(ABC):
         The outcome has the status `cancelled`, or is that payment's. It is final unless `held`.
         """
         answer = self.call(f"/v1/payments/{segment(payment_id)}/cancel", {}).json()
-        if answer.get("id") != _as_recorded(payment_id):
+        if answer.get("id") != as_recorded(payment_id):
             raise OutcomeUnknown(ANOTHER)
         return Outcome.from_json(answer)
 
 
-def _as_recorded(payment_id: str) -> str:
+def as_recorded(payment_id: str) -> str:
     lower = payment_id.lower()
     return lower if lower == payment_id or UUID.fullmatch(payment_id) else payment_id

@@ -2,6 +2,7 @@
 
 - A 503, or a node that cannot be reached, applied nothing: try the next node.
 - A 504 or a broken connection may have applied the request: send the very same one again.
+- A write is signed as an order, and again only when that has grown old or is for another scope.
 - A change carries the precondition last given, so that no late attempt undoes a later change.
 - A channel has one request in flight, and takes no other until that one's outcome is known.
 """
@@ -42,6 +43,7 @@ from kedge.model import (
     Payment,
     Statement,
 )
+from kedge.orders import Author
 from kedge.places import Places
 from kedge.route import Route, is_write
 from kedge.transport import Answered, Broken, Credentials, NotSent, Response, encode, segment
@@ -112,6 +114,7 @@ class Client(ById):
         weakref.finalize(self, self._trust.folder.close)
         self._patience = patience
         self._places = Places()
+        self._author = Author(credentials.key, self._trust.folder)
 
     def __enter__(self) -> Self:
         return self
@@ -285,6 +288,7 @@ class Client(ById):
         return self.call("/v1/controls").json()
 
     def receipt(self, seqno: int) -> bytes:
+        """A transaction with its proof, and with its author's signature if it was signed."""
         return self.call(f"/v1/transactions/{seqno}/receipt").body
 
     def chain(self, seqno: int) -> bytes:
@@ -308,11 +312,17 @@ class Client(ById):
         deadline = began + self._patience + hold
         in_doubt, is_repeated, stay = False, False, 0.0
         precondition = "new" if data is not None and path in CONDITIONAL else None
+        order, has_learnt_signer = None, False
         while node := route.connect(began, deadline):
-            sent_at = time.monotonic()
+            sent_at, signer = time.monotonic(), node.signer
+            headers = {"Kedge-Authorship": "true"} if path.endswith("/receipt") else {}
+            headers |= {"Kedge-Precondition": precondition} if precondition else {}
             try:
+                if data is not None and is_write(path, data):
+                    order = self._author.order(node, path, data, order)
+                    headers |= order.headers if order else {}
                 stays = min(sent_at + stay, deadline)
-                response = route.send(node, path, data, hold, is_repeated, precondition, stays)
+                response = route.send(node, path, data, hold, is_repeated, headers, stays)
             except (NotSent, Broken, Disqualified) as error:
                 # It may only have been slow, behind buffers that hide its progress.
                 stay = max(stay, 2 * (time.monotonic() - sent_at - hold))
@@ -329,13 +339,19 @@ class Client(ById):
                     if was_asking or time.monotonic() < deadline:
                         continue
                     raise _given_up(_refusal(response), in_doubt)
+                if response.status == 403 and node.signer != signer and not has_learnt_signer:
+                    has_learnt_signer = True
+                    continue
                 if response.is_definite:
+                    refusal = _refusal(response)
+                    if response.code == "signature_required" and self._author.why_not:
+                        refusal.args = (f"{refusal}. {self._author.why_not}",)
                     # These say nothing about the earlier attempt, which may have caused them.
                     is_new = response.status in (401, 403, 405)
                     is_new |= response.code == "change_refused"
                     if in_doubt and is_write(path, data) and is_new:
-                        raise OutcomeUnknown(str(_refusal(response)))
-                    raise _refusal(response)
+                        raise OutcomeUnknown(str(refusal))
+                    raise refusal
                 in_doubt |= response.leaves_doubt
                 route.leave(node.url, Answered(response))
                 time.sleep(max(0, min(_pause_asked(response), deadline - time.monotonic())))

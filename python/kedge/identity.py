@@ -5,6 +5,8 @@ import ssl
 from dataclasses import dataclass, field
 from functools import lru_cache
 
+from kedge.model import Scope
+
 try:
     import fcntl  # noqa: F401
 
@@ -29,6 +31,7 @@ class Identity:
     can_verify: bool = field(default=False, compare=False)
     names_roster: bool = field(default=False, compare=False)
     keeper_urls: tuple[str, ...] = field(default=(), compare=False)
+    scope: Scope | None = field(default=None, compare=False)
 
     @property
     def epoch(self) -> int | None:
@@ -45,7 +48,7 @@ def identity_in(text: str) -> Identity:
     if not CANNOT_FOLLOW:
         try:
             anchor = Anchor.from_pem(text.encode("latin-1"))
-            names = bool(anchor.named("roster")), tuple(anchor.signed_notes("keeper"))
+            names = bool(anchor.named("roster")), tuple(anchor.signed_notes("keeper")), anchor.scope
             return Identity(anchor.fingerprint, anchor.pem, anchor.minted_for, True, *names)
         except Rejected as why:
             if why.code != "unknown_identity":

@@ -8,6 +8,8 @@ from typing import Any, Literal, TypedDict
 Json = dict[str, Any]
 Checkpoint = tuple[int, str]
 """A committed size, and the root in hex."""
+Scope = tuple[bytes, bytes | None, bool]
+"""Which copy of a ledger an order is for: its id, its newest import, and whether it is a drill."""
 
 
 @dataclass(frozen=True)

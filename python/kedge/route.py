@@ -141,7 +141,7 @@ class Route:
         body: bytes | None,
         hold: float,
         claims: bool,
-        precondition: str | None = None,
+        headers: dict[str, str] | None = None,
         stays: float = 0,
     ) -> Response:
         """With `claims` the node is also told of the newest checkpoint. Until `stays` it is not
@@ -177,7 +177,7 @@ class Route:
             return False
 
         watch = is_futile if trust.newest().names_roster else None
-        response = on.send(path, body, hold, watch, trust.claim() if claims else None, precondition)
+        response = on.send(path, body, hold, watch, trust.claim() if claims else None, headers)
         if not writes and not on.is_replica:
             self._caller.admit_again(on)
         if response.status != 200:

@@ -19,10 +19,10 @@ from functools import lru_cache
 from itertools import chain
 from pathlib import Path
 from typing import Any, Self
-from urllib.parse import quote, urlsplit
+from urllib.parse import parse_qsl, quote, urlsplit
 
 from kedge import names, pacing, threads
-from kedge.model import Checkpoint, Json
+from kedge.model import Checkpoint, Json, Scope
 
 SLOW = 0.2
 ADDRESS_GAP = 0.1
@@ -78,6 +78,23 @@ class Response:
     def json(self) -> Json:
         value: Json = json.loads(self.body)
         return value
+
+
+@dataclass(frozen=True)
+class Signer:
+    """For which copy of the ledger a key signs, and as which bank, as a replica says."""
+
+    scope: Scope
+    bank: str | None
+
+    @classmethod
+    def read(cls, header: str) -> Self | None:
+        said = dict(parse_qsl(header))
+        with suppress(ValueError, KeyError):
+            imported = bytes.fromhex(said["import"]) if "import" in said else None
+            scope = bytes.fromhex(said["ledger"]), imported, said["drill"] == "true"
+            return cls(scope, said.get("bank"))
+        return None
 
 
 class Answered(Exception):
@@ -137,6 +154,7 @@ class Link:
         self.is_replica = self.offers_checkpoints = False
         # A checkpoint's seqno that the node could not prove, so that it may have been rolled back.
         self.unread: int | None = None
+        self.signer: Signer | None = None
         self.excused_until = 0.0
         """Until then the request may be on its way, and hold up every sign of life."""
         self._timeout = timeout
@@ -180,9 +198,9 @@ class Link:
         hold: float = 0,
         is_futile: Callable[[], bool] | None = None,
         claim: Checkpoint | None = None,
-        precondition: str | None = None,
+        more: dict[str, str] | None = None,
     ) -> Response:
-        """POSTs `data` to `path`, or GETs `path` if there is none.
+        """POSTs `data` to `path`, or GETs `path` if there is none, with `more` headers.
 
         While the answer is late, `is_futile` is asked whether to give up.
         """
@@ -192,8 +210,9 @@ class Link:
             body, headers["Content-Length"] = self._pieces(data, is_futile), str(len(data))
         if claim:
             headers["Kedge-Checkpoint"] = f"{claim[0]}:{claim[1]}"
-        if precondition:
-            headers["Kedge-Precondition"] = precondition
+        if not self.signer:
+            headers["Kedge-Signer"] = "?"
+        headers |= more or {}
         if not self.is_open:
             raise NotSent(f"{self.url} has closed the connection")
         try:
@@ -213,6 +232,8 @@ class Link:
         self._beat()
         if reply.will_close:
             self.close()
+        if signer := reply.getheader("Kedge-Signer"):
+            self.signer = Signer.read(signer)
         found = CHECKPOINT.fullmatch(reply.getheader("Kedge-Checkpoint", ""))
         checkpoint = (int(found[1]), found[2]) if found else None
         self.offers_checkpoints |= bool(checkpoint)

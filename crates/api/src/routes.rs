@@ -5,20 +5,21 @@ use std::time::Instant;
 
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{Method, Uri};
+use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Router, middleware};
-use kedge_trust::Code;
-use kedge_wire::{KEEPERS_HEADER, POLICY_HEADER, ProblemBody};
+use kedge_books::Principal;
+use kedge_trust::{Code, Fingerprint};
+use kedge_wire::{KEEPERS_HEADER, POLICY_HEADER, ProblemBody, SIGNER_HEADER, Signer};
 use serde_json::{Value, json};
 use tower::ServiceExt;
 use utoipa::openapi::security::{SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
-use super::caller::Inquirer;
+use super::caller::{Inquirer, ProvenKey};
 use super::error::ApiError;
 use super::parameters::Described;
 use super::{Api, body, controls, health, ids, metrics, pages, reads, search, writes};
@@ -26,8 +27,31 @@ use super::{Api, body, controls, health, ids, metrics, pages, reads, search, wri
 const PAYMENTS: &str = "/v1/payments";
 const PAYMENT: &str = "/v1/payments/{id}";
 
-/// Takes a request to its handler. The table costs a dozen allocations, so a payment skips it.
+/// Takes a request to its handler, and tells a caller who asks, or is refused, how it must sign.
 pub(super) async fn route(api: &Arc<Api>, router: &Router, request: Request) -> Response {
+    let asks = request.headers().contains_key(SIGNER_HEADER);
+    let key = request.extensions().get::<ProvenKey>().and_then(|it| it.0);
+    let mut response = handle(api, router, request).await;
+    let key = key.filter(|_| asks || response.status() == StatusCode::FORBIDDEN);
+    // Afterwards, since the handler catches up for a key that was added a moment ago.
+    if let Some(signer) = key.and_then(|key| signer(api, &key)) {
+        let value = signer.to_header().try_into().expect("it is escaped");
+        response.headers_mut().insert(SIGNER_HEADER, value);
+    }
+    response
+}
+
+fn signer(api: &Api, key: &Fingerprint) -> Option<Signer> {
+    let bank = match api.service.principal(key).ok()?? {
+        Principal::Bank(name) => Some(name),
+        _ => None,
+    };
+    let scope = api.service.scope()?;
+    Some(Signer { scope, bank })
+}
+
+/// The table costs a dozen allocations, so a payment skips it.
+async fn handle(api: &Arc<Api>, router: &Router, request: Request) -> Response {
     if request.method() == Method::POST && request.uri() == PAYMENTS {
         let started = Instant::now();
         let paid = Box::pin(writes::pay(State(api.clone()), request)).await;

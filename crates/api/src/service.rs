@@ -6,7 +6,7 @@ use futures::future::BoxFuture;
 use kedge_books::{Precondition, Principal, Request};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
-use kedge_trust::{Admission, Checkpoint, Code, Fingerprint, Lineage, Seqno};
+use kedge_trust::{Admission, Checkpoint, Code, Fingerprint, Lineage, Scope, Seqno};
 pub use kedge_wire::{Progress, Readiness, Role, Status};
 
 use super::query::{Answer, Query};
@@ -85,6 +85,11 @@ pub trait Service: Send + Sync + 'static {
 
     /// The same for the newest list of keepers.
     fn keepers_version(&self) -> Option<u64> {
+        None
+    }
+
+    /// Which copy of the ledger its orders must be for. `None` on a node that takes no writes.
+    fn scope(&self) -> Option<Scope> {
         None
     }
 

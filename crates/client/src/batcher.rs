@@ -82,7 +82,7 @@ impl Client {
         };
         let channels = futures::future::try_join_all((0..CHANNELS).map(open)).await?;
         let (sender, waiting) = mpsc::channel(WAITING);
-        tokio::spawn(gather(channels, waiting));
+        tokio::spawn(gather(self.clone(), channels, waiting));
         Ok(Batcher(sender))
     }
 }
@@ -148,13 +148,18 @@ impl fmt::Debug for Pending {
     }
 }
 
-async fn gather(mut idle: Vec<Arc<Mutex<Lane>>>, mut waiting: mpsc::Receiver<Waiting>) {
+async fn gather(
+    client: Client,
+    mut idle: Vec<Arc<Mutex<Lane>>>,
+    mut waiting: mpsc::Receiver<Waiting>,
+) {
     let (mut in_flight, mut batch, mut due) = (FuturesUnordered::new(), Vec::new(), Instant::now());
     loop {
         let next = async {
             if due > Instant::now() {
                 sleep_until(due).await;
             }
+            client.until_key_is_free().await;
             waiting.recv_many(&mut batch, LARGEST_BATCH).await
         };
         tokio::select! {

@@ -3,7 +3,7 @@
 //! The service makes one payment for each id, so these calls need no channel and store nothing. Any
 //! of them may be repeated by any process, at any replica, before or after a recovery.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use kedge_books::{Decision, Payment, PaymentId, Transaction};
@@ -16,6 +16,7 @@ use kedge_wire::{
 use serde::de::{DeserializeOwned, Error as _};
 
 use crate::calls::{json, segment};
+use crate::orders::Asked;
 use crate::write::LOOKUP;
 use crate::{Client, Error};
 
@@ -75,9 +76,8 @@ impl Client {
     ) -> Result<(Vec<PaymentResult>, Option<Seqno>), Error> {
         let trust = &self.route.transport.trust;
         let (era, seen) = (trust.era(), trust.claim());
-        let (reply, in_doubt) = self
-            .call_telling_doubt("/v1/payments", Some(json(request)), Duration::ZERO)
-            .await?;
+        let sent = self.order("/v1/payments", json(request), Asked::Payments(request));
+        let (reply, in_doubt) = sent.await?;
         let ids = request.payments.iter().map(|it| it.id);
         // A recovery may have given out those seqnos anew.
         let seen = seen.filter(|_| trust.era() == era);
@@ -103,12 +103,13 @@ impl Client {
         decisions: &[Decision],
         atomic: bool,
     ) -> Result<Vec<PaymentResult>, Error> {
-        let body = json(&DecisionsRequest {
+        let request = DecisionsRequest {
             decisions: decisions.into(),
             atomic,
-        });
+        };
+        let sent = self.order("/v1/decisions", json(&request), Asked::Decisions(&request));
         // Another worker may have sent the same.
-        let reply = (self.call("/v1/decisions", Some(body)).await).map_err(Error::in_doubt)?;
+        let (reply, _) = sent.await.map_err(Error::in_doubt)?;
         results_for(decisions.iter().map(|it| Some(it.id)), &reply)
     }
 
@@ -159,7 +160,7 @@ impl Client {
     /// `Cancelled`, or is that payment's. It is final unless it is `Held`.
     pub async fn cancel(&self, id: PaymentId) -> Result<PaymentResult, Error> {
         let path = format!("/v1/payments/{}/cancel", segment(id.as_str())?);
-        let reply = self.call(&path, Some(Bytes::new())).await?;
+        let (reply, _) = (self.order(&path, Bytes::new(), Asked::Cancellation(id))).await?;
         answer_in(&reply, |it: &PaymentResult| it.id == Some(id))
     }
 }

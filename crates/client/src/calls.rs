@@ -10,13 +10,14 @@ use kedge_wire::{
     Account, AccountChangeResult, AccountChangesRequest, AccountParameters, AccountResult,
     Accounts, AccountsParameters, AccountsRequest, ChangesRequest, ChannelPosition, Channels,
     Controls, Found, Listing, MAX_WAIT_SECONDS, NamedChannel, Page, PageParameters, PaymentResult,
-    Recoveries, Recovery, Results, SearchRequest, Status,
+    PaymentsRequest, Recoveries, Recovery, Results, SearchRequest, Status,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::numbered::Numbered;
+use crate::orders::Asked;
 use crate::{Client, Error};
 
 /// The longest reference, an id and a cursor fit, with every byte escaped.
@@ -48,18 +49,18 @@ impl Client {
         sequence: u64,
         payments: &[Payment],
     ) -> Result<Vec<PaymentResult>, Error> {
-        self.send_payments(&Numbered::new(channel, sequence, payments))
-            .await
+        let request = PaymentsRequest::on(channel, sequence, payments);
+        self.send_payments(&Numbered::new(&request), &request).await
     }
 
     pub(crate) async fn send_payments(
         &self,
-        request: &Numbered,
+        numbered: &Numbered,
+        request: &PaymentsRequest<'_>,
     ) -> Result<Vec<PaymentResult>, Error> {
-        let reply = self
-            .call("/v1/payments", Some(request.body.clone()))
-            .await?;
-        request.results_in(&reply)
+        let asked = Asked::Payments(request);
+        let sent = self.order("/v1/payments", numbered.body.clone(), asked);
+        numbered.results_in(&sent.await?.0)
     }
 
     /// Opens accounts, as the operator. If a first attempt's reply was lost, accounts that this
@@ -95,8 +96,8 @@ impl Client {
             changes: changes.into(),
         });
         // Once the caller's own key is revoked, no node will answer a second attempt.
-        let own = (self.route.transport.key).map(|key| Change::RevokeKey { key });
-        let hold = match own.is_some_and(|own| changes.contains(&own)) {
+        let key = self.route.transport.key.fingerprint();
+        let hold = match changes.contains(&Change::RevokeKey { key }) {
             true => LAST_WORD,
             false => Duration::ZERO,
         };

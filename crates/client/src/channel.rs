@@ -1,7 +1,7 @@
 //! A channel that numbers its own requests.
 
 use kedge_books::Payment;
-use kedge_wire::PaymentResult;
+use kedge_wire::{PaymentResult, PaymentsRequest};
 
 use crate::numbered::Numbered;
 use crate::retry::is_about_attempt;
@@ -59,9 +59,11 @@ impl Channel {
         if self.in_doubt.is_some() {
             return Err(Error::Unresolved { sequence });
         }
-        let body = Numbered::new(&self.name, sequence, payments);
+        let name = self.name.clone();
+        let request = PaymentsRequest::on(&name, sequence, payments);
+        let body = Numbered::new(&request);
         self.in_doubt = Some(body.clone());
-        let mut results = self.send(body).await;
+        let mut results = self.send(&body, &request).await;
         if self.is_resumed {
             results = results.map_err(Error::in_doubt);
         }
@@ -81,7 +83,10 @@ impl Channel {
         let Some(body) = self.in_doubt.clone() else {
             return Ok(None);
         };
-        match self.send(body).await {
+        // One that cannot be read has too few payments or too many, as the service will say.
+        let none = |_| PaymentsRequest::by_id(&[], false);
+        let request = kedge_wire::from_json(&body.body).unwrap_or_else(none);
+        match self.send(&body, &request).await {
             Err(Error::Refused { status, problem }) if is_about_attempt(status) => {
                 let last = problem.message;
                 Err(Error::OutcomeUnknown { last })
@@ -104,8 +109,12 @@ impl Channel {
         Ok(())
     }
 
-    async fn send(&mut self, body: Numbered) -> Result<Vec<PaymentResult>, Error> {
-        let results = self.client.send_payments(&body).await?;
+    async fn send(
+        &mut self,
+        body: &Numbered,
+        request: &PaymentsRequest<'_>,
+    ) -> Result<Vec<PaymentResult>, Error> {
+        let results = self.client.send_payments(body, request).await?;
         self.sequence += 1;
         (self.in_doubt, self.is_resumed) = (None, false);
         Ok(results)

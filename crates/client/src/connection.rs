@@ -16,13 +16,13 @@ use kedge_trust::{
     Anchor, Checkpoint, Fingerprint, certificate_fingerprint, certificate_names_replica,
 };
 use kedge_wire::{
-    CHECKPOINT_HEADER, FORCE_HEADER, Gathered, KEEPERS_HEADER, POLICY_HEADER, PRECONDITION_HEADER,
-    Problem, ProblemBody, SIGNED_CHECKPOINT_HEADER, checkpoint_from_header, checkpoint_to_header,
+    AUTHORSHIP_HEADER, CHECKPOINT_HEADER, FORCE_HEADER, Gathered, KEEPERS_HEADER, ORDER_HEADER,
+    POLICY_HEADER, PRECONDITION_HEADER, Problem, ProblemBody, SEED_HEADER,
+    SIGNED_CHECKPOINT_HEADER, SIGNER_HEADER, Signer, checkpoint_from_header, checkpoint_to_header,
 };
 use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
 
 use crate::pulse::{Length, Pulse};
 use crate::uplink::Uplink;
@@ -45,6 +45,8 @@ pub(crate) struct Connection {
     pub(crate) pulse: Arc<Pulse>,
     /// When it was given the last challenge by which it proved that it is admitted.
     pub(crate) admitted_at: Mutex<Option<Instant>>,
+    /// What the node last said of the caller's key.
+    pub(crate) signer: Mutex<Option<Signer>>,
     host: ServerName<'static>,
     certificate: CertificateDer<'static>,
     /// hyper rather than a browser-like client, which would rewrite the path of an account named `..`.
@@ -83,7 +85,7 @@ pub(crate) enum Failure {
 impl Connection {
     pub(crate) async fn open(
         address: Authority,
-        tls: TlsConnector,
+        tls: tls::Connector,
         pulse: Arc<Pulse>,
     ) -> Result<Self, Failure> {
         let opened = timeout(
@@ -97,7 +99,7 @@ impl Connection {
 
     async fn handshake(
         address: Authority,
-        tls: TlsConnector,
+        tls: tls::Connector,
         pulse: Arc<Pulse>,
     ) -> Result<Self, Box<dyn Error + Send + Sync>> {
         let name = address.host().trim_matches(['[', ']']);
@@ -127,6 +129,7 @@ impl Connection {
             address,
             pulse,
             admitted_at: Mutex::default(),
+            signer: Mutex::default(),
             host,
             certificate,
             sender,
@@ -191,6 +194,15 @@ impl Connection {
         if body.as_ref().is_some_and(|it| it.is_forced) {
             request = request.header(FORCE_HEADER, "true");
         }
+        if let Some(it) = body.as_ref().and_then(|it| it.order.as_ref()) {
+            request = (request.header(ORDER_HEADER, &it.order)).header(SEED_HEADER, &it.seed);
+        }
+        if self.signer.lock().is_none() {
+            request = request.header(SIGNER_HEADER, "?");
+        }
+        if path.ends_with("/receipt") {
+            request = request.header(AUTHORSHIP_HEADER, "true");
+        }
         let request = request.body(Full::new(body.map(|it| it.json).unwrap_or_default()));
         let response =
             (self.sender.clone()).try_send_request(request.expect("its parts are valid"));
@@ -202,6 +214,9 @@ impl Connection {
             })?;
         self.pulse.beat();
         let status = response.status().as_u16();
+        if let Some(signer) = response.headers().get(SIGNER_HEADER) {
+            *self.signer.lock() = Signer::from_header(signer.as_bytes());
+        }
         let checkpoint = response.headers().get(CHECKPOINT_HEADER);
         let checkpoint = checkpoint.and_then(|value| checkpoint_from_header(value.as_bytes()));
         let signed = response.headers().get(SIGNED_CHECKPOINT_HEADER).cloned();

@@ -4,6 +4,8 @@
 //! out. That is safe because every write can be repeated: payments carry an id, or a channel
 //! and a number, and changes a precondition, so that no late attempt undoes a later change.
 //!
+//! Every write is signed with the caller's key, as an order.
+//!
 //! The client starts from the certificate in its anchor file. After a disaster recovery it follows
 //! the service to the next one, and replaces the file. If the recovery may have lost anything that
 //! this client was told, calls fail with [`Error::Halted`] until a person has decided. A client that
@@ -32,8 +34,10 @@ mod error;
 mod feed;
 mod flight;
 mod follow;
+mod key;
 mod liveness;
 mod numbered;
+mod orders;
 mod own_stack;
 mod pace;
 mod places;
@@ -53,6 +57,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustls::sign::SigningKey;
 
 pub use batcher::{Batcher, Paid, Pending};
 pub use by_id::new_id;
@@ -66,6 +71,7 @@ pub use kedge_books::{
 };
 pub use kedge_trust::{BanksFollow, Halt};
 pub use kedge_wire as wire;
+pub use key::scheme_of;
 pub use own_stack::{OwnStack, Supplied};
 pub use rejections::{Rejection, Rejections, Release};
 pub use statement::{Movement, Statement};
@@ -103,6 +109,11 @@ pub struct Settings {
     pub certificate: PathBuf,
     /// The caller's PEM private key.
     pub key: PathBuf,
+    /// The certificate's key, if it is in a token or other hardware. `key` is then not read.
+    ///
+    /// It signs each handshake and each write, and may block. Every write is one order, so send single
+    /// payments through a [`Batcher`].
+    pub hardware_key: Option<Arc<dyn SigningKey>>,
     /// How long a call goes on trying. With zero, it makes one attempt.
     pub patience: Duration,
     /// Call a follower rather than the leader: the one of this number among those that work,
@@ -139,6 +150,7 @@ impl Settings {
             is_operator: false,
             certificate: certificate.into(),
             key: key.into(),
+            hardware_key: None,
             patience: Duration::from_secs(60),
             follower: None,
             trusts_mirrors: false,

@@ -1,7 +1,6 @@
 //! A request for payments, and the check that a reply is its own.
 
 use bytes::Bytes;
-use kedge_books::Payment;
 use kedge_wire::{PaymentResult, PaymentsRequest};
 use serde::Deserialize;
 
@@ -26,17 +25,12 @@ struct Reply {
 }
 
 impl Numbered {
-    pub(crate) fn new(channel: &str, sequence: u64, payments: &[Payment]) -> Self {
+    pub(crate) fn new(request: &PaymentsRequest<'_>) -> Self {
         Self {
-            body: json(&PaymentsRequest {
-                channel: Some(channel.into()),
-                sequence: Some(sequence),
-                payments: payments.into(),
-                atomic: false,
-            }),
-            channel: channel.into(),
-            sequence,
-            count: payments.len(),
+            body: json(request),
+            channel: request.channel.as_deref().unwrap_or_default().into(),
+            sequence: request.sequence.unwrap_or_default(),
+            count: request.payments.len(),
         }
     }
 
@@ -57,7 +51,8 @@ mod tests {
 
     #[test]
     fn the_answer_to_another_request_is_never_taken_for_this_ones() {
-        let answer = |text: &str| Numbered::new("gw", 2, &[]).results_in(text.as_bytes());
+        let request = Numbered::new(&PaymentsRequest::on("gw", 2, &[]));
+        let answer = |text: &str| request.results_in(text.as_bytes());
         assert!(answer(r#"{"channel": "gw", "sequence": 2, "results": []}"#).is_ok());
         for other in [
             r#"{"channel": "gw", "sequence": 1, "results": []}"#,

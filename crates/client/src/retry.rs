@@ -7,6 +7,7 @@
 //! | any other 5xx, a broken connection, or silence | perhaps | the same bytes to another node |
 //! | 409 `precondition_needed` | never | the same bytes, with the precondition given |
 //! | 409 `overtaken` | never | likewise, unless an earlier attempt may have been applied |
+//! | a 403 that tells the client how to sign | never | the same bytes, with a new order |
 //! | a node that cannot be followed | never | another node; the caller gets it once none passes |
 //! | a refusal of a write by a node that is no replica | never | another node |
 //! | a read that has come to a mirror, unless mirrors are trusted | never sent | another node |
@@ -25,6 +26,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::connection::{Failure, LONG_BYTES};
+use crate::orders::{Asked, Unsigned};
 use crate::pulse::{LONGEST_SILENCE, Length};
 use crate::route::{self, Node, NodeShowed};
 use crate::transport::{Checked, MIRRORS_ARE_NOT_TRUSTED};
@@ -79,20 +81,32 @@ impl Client {
         body: Option<Bytes>,
         hold: Duration,
     ) -> Result<Bytes, Error> {
-        Ok(self.call_telling_doubt(path, body, hold).await?.0)
+        Ok(self.retry(path, body, None, hold).await?.0)
     }
 
-    /// The same, and whether an attempt before the one that was answered may have been applied.
-    pub(crate) async fn call_telling_doubt(
+    /// Signs and sends a write. It also says whether an attempt before the one that was answered may
+    /// have been applied.
+    pub(crate) async fn order(
+        &self,
+        path: &str,
+        body: Bytes,
+        asked: Asked<'_>,
+    ) -> Result<(Bytes, bool), Error> {
+        (self.retry(path, Some(body), Some(asked), Duration::ZERO)).await
+    }
+
+    async fn retry(
         &self,
         path: &str,
         body: Option<Bytes>,
+        asked: Option<Asked<'_>>,
         hold: Duration,
     ) -> Result<(Bytes, bool), Error> {
         let body = body.map(|json| Write::new(path, json, self.is_forced));
         let (started, writes) = (Instant::now(), is_write(body.as_ref()));
         let needs_replica = writes || !self.trusts_mirrors;
         let (mut in_doubt, mut pauses) = (false, Pauses::default());
+        let mut has_learnt_signer = false;
         let mut request = Request {
             path,
             body,
@@ -108,9 +122,29 @@ impl Client {
             let time_left = self.patience.saturating_sub(started.elapsed());
             let limit = time_left.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT);
             let began = Instant::now();
-            let (node, outcome) = match self.connect(&request, limit).await {
-                (node, Ok(on)) => (node, self.attempt(node, &on, &request, limit).await),
-                (node, Err(failure)) => (node, Err(failure)),
+            let (node, on) = self.connect(&request, limit).await;
+            let outcome = match on {
+                Ok(on) => {
+                    let signer = asked.and_then(|_| on.signer());
+                    if let Some(write) = asked.zip(request.body.as_mut()) {
+                        match self.sign(write, (on.era(), signer.clone()), limit).await {
+                            Ok(()) => {}
+                            Err(Unsigned::Outdated) => continue,
+                            Err(Unsigned::Failed(why)) => {
+                                return Err(given_up(Failure::NotSent(why), in_doubt));
+                            }
+                        }
+                    }
+                    let outcome = self.attempt(node, &on, &request, limit).await;
+                    if matches!(outcome, Err(Failure::Answered { status: 403, .. }))
+                        && asked.is_some_and(|_| on.signer() != signer)
+                        && !std::mem::replace(&mut has_learnt_signer, true)
+                    {
+                        continue;
+                    }
+                    outcome
+                }
+                Err(failure) => Err(failure),
             };
             let failure = match outcome {
                 Ok(answer) => {

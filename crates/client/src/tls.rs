@@ -4,31 +4,65 @@
 //! the handshake shows no more than that the node holds the key in its certificate, and
 //! [`is_issued`] is asked afterwards.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use kedge_trust::{Anchor, Fingerprint, certificate_fingerprint, certificate_from_pem, read_pem};
-use kedge_wire::without_byte_order_mark;
+use futures::FutureExt;
+use kedge_trust::{Anchor, certificate_from_pem, read_pem};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{self, WebPkiSupportedAlgorithms, aws_lc_rs};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::sign::SingleCertAndKey;
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 use crate::Error;
 use crate::error::unusable;
+use crate::key::Key;
 
-/// Connects as the holder of `key`, whose fingerprint it also gives.
-pub(crate) fn connector(
-    certificate: &Path,
-    key: &Path,
-) -> Result<(TlsConnector, Option<Fingerprint>), Error> {
-    let identity = read_identity(certificate, key)?;
-    let fingerprint = certificate_fingerprint(&identity.cert[0]).ok();
-    let identity = SingleCertAndKey::from(identity);
+/// Connects as the holder of a key.
+#[derive(Clone)]
+pub(crate) struct Connector {
+    tls: TlsConnector,
+    may_block: bool,
+}
+
+impl Connector {
+    pub(crate) fn new(key: &Key) -> Self {
+        Self {
+            tls: config(key.certified.clone().into()).into(),
+            may_block: key.is_in_hardware(),
+        }
+    }
+
+    /// rustls signs in the midst of a poll, so with hardware all of the handshake has its own thread.
+    pub(crate) async fn connect<T>(
+        &self,
+        host: ServerName<'static>,
+        socket: T,
+    ) -> io::Result<TlsStream<T>>
+    where
+        T: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let handshake = self.tls.connect(host, socket);
+        if !self.may_block {
+            return handshake.await;
+        }
+        // It ends if `outcome` is dropped.
+        let (handshake, outcome) = handshake.remote_handle();
+        let runtime = Handle::current();
+        spawn_blocking(move || runtime.block_on(handshake)).await?;
+        outcome.await
+    }
+}
+
+fn config(identity: SingleCertAndKey) -> Arc<ClientConfig> {
     let provider = aws_lc_rs::default_provider();
     let verifier = HoldsKey(provider.signature_verification_algorithms);
     let mut config = ClientConfig::builder_with_provider(provider.into())
@@ -39,7 +73,7 @@ pub(crate) fn connector(
         .with_client_cert_resolver(Arc::new(identity));
     config.alpn_protocols = vec![b"h2".to_vec()];
     config.resumption = Resumption::disabled();
-    Ok((Arc::new(config).into(), fingerprint))
+    Arc::new(config)
 }
 
 /// Checks that `anchor` issued `certificate` for `host`, as a handshake usually does.
@@ -95,20 +129,6 @@ impl ServerCertVerifier for HoldsKey {
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.0.supported_schemes()
     }
-}
-
-fn read_identity(certificate: &Path, key: &Path) -> Result<CertifiedKey, Error> {
-    let der = certificate_from_pem(&read(certificate)?).map_err(unusable(certificate))?;
-    let private = PrivateKeyDer::from_pem_slice(without_byte_order_mark(&read(key)?))
-        .map_err(|_| unusable(key)("it holds no unencrypted PEM private key"))?;
-    CertifiedKey::from_der(vec![der.into()], private, &aws_lc_rs::default_provider()).map_err(
-        |error| {
-            unusable(key)(format!(
-                "it is not a supported key of {} ({error})",
-                certificate.display()
-            ))
-        },
-    )
 }
 
 pub(crate) fn read(path: &Path) -> Result<Vec<u8>, Error> {

@@ -8,15 +8,16 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use hyper::http::uri::Authority;
 use kedge_successor::Refused;
-use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint};
-use kedge_wire::{Problem, SignedCheckpoint, from_json};
+use kedge_trust::{Anchor, Checkpoint, Code};
+use kedge_wire::{Problem, SignedCheckpoint, Signer, from_json};
 use parking_lot::Mutex;
-use tokio_rustls::TlsConnector;
 
 use crate::coalesce::Coalescer;
 use crate::connection::{Connection, Failure, Reply, Versions};
 use crate::flight::Flight;
 use crate::follow::Pass;
+use crate::key::Key;
+use crate::orders::HeldScope;
 use crate::pace::Pace;
 use crate::pulse::{Length, Pulse};
 use crate::route::parse;
@@ -38,10 +39,11 @@ pub(crate) struct Transport {
     pub(crate) trust: Arc<Trust>,
     pub(crate) given: Vec<Authority>,
     /// The caller's own.
-    pub(crate) key: Option<Fingerprint>,
+    pub(crate) key: Key,
+    pub(crate) scope: HeldScope,
     pub(crate) pace: Arc<Pace>,
     pulses: Mutex<HashMap<Authority, Arc<Pulse>>>,
-    tls: TlsConnector,
+    tls: tls::Connector,
     links: Mutex<HashMap<Authority, Arc<Flight<Arc<Link>>>>>,
     coalescer: Mutex<Coalescer>,
 }
@@ -63,10 +65,11 @@ pub(crate) struct Checked {
 
 impl Transport {
     pub(crate) fn new(settings: &Settings) -> Result<Self, Error> {
-        let (tls, key) = tls::connector(&settings.certificate, &settings.key)?;
+        let key = Key::read(settings)?;
         Ok(Self {
-            tls,
+            tls: tls::Connector::new(&key),
             key,
+            scope: HeldScope::default(),
             trust: Arc::new(Trust::open(settings)?),
             given: (settings.urls.iter().map(|url| parse(url))).collect::<Result<_, _>>()?,
             pace: Arc::default(),
@@ -340,6 +343,16 @@ impl Link {
 impl Checked {
     pub(crate) fn pulse(&self) -> &Pulse {
         &self.link.connection.pulse
+    }
+
+    pub(crate) fn era(&self) -> Era {
+        self.pass.era
+    }
+
+    /// What a replica has said of the caller's key.
+    pub(crate) fn signer(&self) -> Option<Signer> {
+        let told = self.link.connection.signer.lock().clone();
+        told.filter(|_| self.pass.rank == Rank::Replica)
     }
 
     pub(crate) fn is_mirror(&self) -> bool {

@@ -5,6 +5,7 @@ use hyper::header::HeaderValue;
 use kedge_books::Precondition;
 
 use crate::connection::Failure;
+use crate::orders::Sealed;
 
 /// The writes that say what should hold. The others are numbered, or can undo nothing.
 const CONDITIONAL: [&str; 2] = ["/v1/account-changes", "/v1/directory"];
@@ -20,6 +21,7 @@ pub(crate) fn is_write(body: Option<&Write>) -> bool {
 pub(crate) struct Write {
     pub(crate) json: Bytes,
     precondition: Option<Precondition>,
+    pub(crate) order: Option<Sealed>,
     pub(crate) is_forced: bool,
     /// Whether it changes nothing, and so goes by the rules of a read.
     pub(crate) is_read: bool,
@@ -31,6 +33,7 @@ impl Write {
         Self {
             json,
             precondition,
+            order: None,
             is_forced,
             is_read: path == LOOKUP,
         }

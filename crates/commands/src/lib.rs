@@ -10,6 +10,7 @@ pub mod offline;
 pub mod output;
 mod runtime;
 pub mod subcommand;
+mod token;
 
 pub use runtime::{block_on, unless_interrupted};
 use runtime::{interruption, run_on};

@@ -11,6 +11,7 @@ mod payments;
 mod replies;
 mod requests;
 mod search;
+mod signer;
 mod status;
 pub mod tcp;
 
@@ -23,6 +24,7 @@ pub use payments::*;
 pub use replies::*;
 pub use requests::*;
 pub use search::*;
+pub use signer::*;
 pub use status::*;
 
 /// Keeps a late attempt at a change from undoing a later change. See [`kedge_books::Precondition`].

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt;
 use std::marker::PhantomData;
 
-use kedge_books::{AccountChange, Change, Decision, NewAccount, Payment};
+use kedge_books::{AccountChange, Batch, Change, Decision, Invalid, NewAccount, Payment, Request};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
@@ -31,6 +31,15 @@ pub struct PaymentsRequest<'a> {
 }
 
 impl<'a> PaymentsRequest<'a> {
+    /// Request number `sequence` on a channel.
+    pub fn on(channel: &'a str, sequence: u64, payments: &'a [Payment]) -> Self {
+        Self {
+            channel: Some(channel.into()),
+            sequence: Some(sequence),
+            ..Self::by_id(payments, false)
+        }
+    }
+
     /// A request on no channel.
     pub fn by_id(payments: &'a [Payment], atomic: bool) -> Self {
         Self {
@@ -39,6 +48,17 @@ impl<'a> PaymentsRequest<'a> {
             payments: payments.into(),
             atomic,
         }
+    }
+
+    /// What it asks of the ledger, if `bank` sends it.
+    pub fn by(&self, bank: &str) -> Result<Request, Invalid> {
+        let turn = self.channel.as_deref().zip(self.sequence);
+        let payments = self.payments.iter().map(Payment::borrowed);
+        let batch = match self.atomic {
+            true => Batch::atomic(bank, turn, payments),
+            false => Batch::on(bank, turn, payments),
+        };
+        batch.map(Request::Payments)
     }
 }
 
@@ -52,6 +72,13 @@ pub struct DecisionsRequest<'a> {
     /// Unless every hold can end as asked, the open ones stay open, and get `group_failed`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub atomic: bool,
+}
+
+impl DecisionsRequest<'_> {
+    /// What it asks of the ledger, if `bank` sends it.
+    pub fn by(&self, bank: &str) -> Result<Request, Invalid> {
+        Request::decisions(bank, self.decisions.to_vec(), self.atomic)
+    }
 }
 
 /// Accounts to open.

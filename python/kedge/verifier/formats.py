@@ -16,6 +16,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from scitt_cose import CoseError, verify_sign1
 
+from kedge.model import Scope
+
 LONGEST_CERTIFICATE = 2**20
 LONGEST_RECEIPT = 256 * 2**10
 LONGEST_SIDECAR = 64 * 2**20
@@ -25,11 +27,12 @@ BEGIN = b"-----BEGIN CERTIFICATE-----"
 COSE_SIGN1 = 18
 LINK_HEADER = {1: -8, 3: "application/kedge.endorsement.v1"}
 RECEIPT_HEADER = {1: -8, 3: "application/kedge.receipt.v1", 395: 1}
-PROOFS, INCLUSION, CLAIMS, LEAF = 396, -1, -70001, -70002
+PROOFS, INCLUSION, CLAIMS, LEAF, AUTHORSHIP = 396, -1, -70001, -70002, -70003
 COMPLETE_CASES = ("quorum", "majority_running", "majority_attested")
 KINDS = {1: "payment", 2: "account", 3: "evidence", 4: "endorsement", 5: "genesis", 6: "change"}
 KINDS |= {7: "upgrade", 8: "account_change"}
 KINDS |= {9: "payment", 10: "cancellation", 11: "payment", 12: "empty_request", 13: "id_runs"}
+KINDS |= {14: "order", 15: "omitted"}
 # In format 2, any kind but a payment or an account is marked as having a trailer.
 MARK = 0x80
 KINDS |= {MARK + number: kind for number, kind in KINDS.items() if number > 2}
@@ -90,6 +93,16 @@ class Anchor:
         ledger, _, epoch = (next(iter(self._notes("ledger")), "")).partition(":epoch:")
         return (ledger, int(epoch)) if epoch.isdecimal() else None
 
+    @property
+    def scope(self) -> Scope | None:
+        """What orders are signed for under it, unless it is too old to say."""
+        ledger, _, epoch = (self.named("ledger") or "").partition(":epoch:")
+        imported = self.named("import") or ("none" if epoch == "0" else None)
+        if not ledger or not imported:
+            return None
+        link = None if imported == "none" else bytes.fromhex(imported)
+        return bytes.fromhex(ledger), link, "" in self._uris_after("urn:kedge:drill")
+
     def is_before(self, other: "Anchor") -> bool:
         own, theirs = self.minted_for, other.minted_for
         return bool(own and theirs and own[0] == theirs[0] and own[1] < theirs[1])
@@ -109,12 +122,14 @@ class Anchor:
         return self._notes(kind)
 
     def _notes(self, kind: str) -> list[str]:
+        return self._uris_after(f"urn:kedge:{kind}:")
+
+    def _uris_after(self, prefix: str) -> list[str]:
         try:
             extensions = x509.load_pem_x509_certificate(self.pem.encode()).extensions
             names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
         except (x509.ExtensionNotFound, x509.DuplicateExtension, ValueError):
             return []
-        prefix = f"urn:kedge:{kind}:"
         uris = names.get_values_for_type(x509.UniformResourceIdentifier)
         return [uri.removeprefix(prefix) for uri in uris if uri.startswith(prefix)]
 
@@ -141,20 +156,20 @@ class Link:
 
     @classmethod
     def read(cls, data: bytes) -> Self:
-        _require(len(data) <= LONGEST_LINK, "a link is too long")
+        require(len(data) <= LONGEST_LINK, "a link is too long")
         _, _, payload, signature = cbor2.loads(data).value
         claims = cbor2.loads(payload)
         signer, ledger, epoch, previous, first, last, root, previous_link, completeness = claims[:9]
         link = cls(
             data,
-            _bytes(signer, 32),
-            _bytes(ledger, 16),
-            _uint(epoch),
-            _bytes(previous, 32),
-            _uint(first),
-            _uint(last),
-            _bytes(root, 32),
-            None if previous_link is None else _bytes(previous_link, 32),
+            fixed(signer, 32),
+            fixed(ledger, 16),
+            uint(epoch),
+            fixed(previous, 32),
+            uint(first),
+            uint(last),
+            fixed(root, 32),
+            None if previous_link is None else fixed(previous_link, 32),
             _completeness(*completeness),
             ["operators_replaced"] if claims[9:] else [],
         )
@@ -180,22 +195,25 @@ class Receipt:
     size: int
     path: list[bytes]
     leaf: bytes
+    authorship: list[object] | None
 
     @classmethod
     def read(cls, data: bytes) -> Self:
         try:
-            _require(len(data) <= LONGEST_RECEIPT, "it is too long")
+            require(len(data) <= LONGEST_RECEIPT, "it is too long")
             protected, unprotected, _, signature = cbor2.loads(data).value
             signer, ledger, epoch, size = cbor2.loads(protected)[CLAIMS]
-            path = [_bytes(node, 32) for node in cbor2.loads(unprotected[PROOFS][INCLUSION][0])[2]]
+            path = [fixed(node, 32) for node in cbor2.loads(unprotected[PROOFS][INCLUSION][0])[2]]
             leaf = unprotected[LEAF]
-            _require(type(leaf) is bytes and len(leaf) > 8, "its leaf is cut short")
-            claims = (_bytes(signer, 32), _bytes(ledger, 16), _uint(epoch), _uint(size))
-            receipt = cls(data, *claims, path, leaf)
-            _require(1 <= receipt.seqno <= size and leaf[8] in KINDS, "its leaf is malformed")
+            require(type(leaf) is bytes and len(leaf) > 8, "its leaf is cut short")
+            claims = (fixed(signer, 32), fixed(ledger, 16), uint(epoch), uint(size))
+            authorship = unprotected.get(AUTHORSHIP)
+            receipt = cls(data, *claims, path, leaf, authorship)
+            require(1 <= receipt.seqno <= size and leaf[8] in KINDS, "its leaf is malformed")
             # Built from the signed size and the leaf's own seqno, so a relabelled proof differs.
             proof = cbor2.dumps([size, receipt.seqno - 1, path])
             unprotected = {PROOFS: {INCLUSION: [proof]}, LEAF: leaf}
+            unprotected |= {} if authorship is None else {AUTHORSHIP: authorship}
             _require_envelope(data, RECEIPT_HEADER | {CLAIMS: claims}, unprotected, None, signature)
         except MALFORMED as error:
             raise Rejected("receipt_invalid", f"the receipt is malformed: {error}") from error
@@ -219,23 +237,23 @@ class Sidecar:
 
         def take(count: int) -> bytes:
             taken = stream.read(count)
-            _require(len(taken) == count, "it is cut short")
+            require(len(taken) == count, "it is cut short")
             return taken
 
         def counted(item: Callable[[], Any]) -> list[Any]:
             return [item() for _ in range(int.from_bytes(take(4)))]
 
         try:
-            _require(len(data) <= LONGEST_SIDECAR, "it is too long")
-            _require(hashlib.sha256(data[:-32]).digest() == data[-32:], "its checksum is wrong")
-            _require(take(8) == b"KEDGECH1", "it is not a sidecar of version 1")
+            require(len(data) <= LONGEST_SIDECAR, "it is too long")
+            require(hashlib.sha256(data[:-32]).digest() == data[-32:], "its checksum is wrong")
+            require(take(8) == b"KEDGECH1", "it is not a sidecar of version 1")
             sidecar = cls(
                 seqno=int.from_bytes(take(8)),
                 leaf_hash=take(32),
                 path=counted(lambda: take(32)),
                 links=counted(lambda: Link.read(take(int.from_bytes(take(4))))),
             )
-            _require(not stream.read(1), "bytes are left over")
+            require(not stream.read(1), "bytes are left over")
         except MALFORMED as error:
             raise Rejected("sidecar_damaged", f"the sidecar is damaged: {error}") from error
         return sidecar
@@ -259,10 +277,8 @@ def _public_key_info(key: bytes, encoding: Encoding) -> bytes:
 def _require_envelope(
     data: bytes, protected: object, unprotected: object, payload: bytes | None, signature: object
 ) -> None:
-    fields = [cbor2.dumps(protected), unprotected, payload, _bytes(signature, 64)]
-    _require(
-        cbor2.dumps(cbor2.CBORTag(COSE_SIGN1, fields)) == data, "it is not in its one encoding"
-    )
+    fields = [cbor2.dumps(protected), unprotected, payload, fixed(signature, 64)]
+    require(cbor2.dumps(cbor2.CBORTag(COSE_SIGN1, fields)) == data, "it is not in its one encoding")
 
 
 def _completeness(case: object, disks: object, of: object, *after: object) -> list[Any]:
@@ -271,22 +287,22 @@ def _completeness(case: object, disks: object, of: object, *after: object) -> li
         if case in ("loss_accepted", "drill")
         else case in COMPLETE_CASES and not after
     )
-    _require(known, "a link's completeness is unknown")
-    return [case, _uint(disks, 32), _uint(of, 32), *map(_uint, after)]
+    require(known, "a link's completeness is unknown")
+    return [case, uint(disks, 32), uint(of, 32), *map(uint, after)]
 
 
-def _bytes(value: object, length: int) -> bytes:
+def fixed(value: object, length: int) -> bytes:
     if type(value) is not bytes or len(value) != length:
         raise ValueError(f"a field is not {length} bytes")
     return value
 
 
-def _uint(value: object, bits: int = 64) -> int:
+def uint(value: object, bits: int = 64) -> int:
     if type(value) is not int or not 0 <= value < 2**bits:
         raise ValueError(f"a field is not a {bits}-bit count")
     return value
 
 
-def _require(holds: bool, otherwise: str) -> None:
+def require(holds: bool, otherwise: str) -> None:
     if not holds:
         raise ValueError(otherwise)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from scitt_cose import merkle
 
 from kedge.model import Json
+from kedge.verifier.authorship import author_of
 from kedge.verifier.chain import walk
 from kedge.verifier.formats import KINDS, Anchor, Receipt, Rejected, Sidecar, is_signed
 from kedge.verifier.transactions import kind_of, transaction
@@ -18,6 +19,8 @@ class Proven:
     kind: str
     leaf: bytes
     chain_links: int
+    signed_by: str | None = None
+    """The fingerprint of the key that signed it, if the receipt shows that."""
 
     @property
     def transaction(self) -> Json:
@@ -30,12 +33,16 @@ def verify_receipt(anchor: Anchor, receipt: bytes, chain: bytes | None = None) -
     root = _root(claimed, claimed.size, claimed.path)
     if root is None or not is_signed(receipt, claimed.signer, root):
         raise Rejected("receipt_invalid", "the signature does not cover this transaction")
-    links = 0
+    links, path = 0, claimed.path
     if claimed.signer != anchor.key:
         if chain is None:
             raise Rejected("not_endorsed", "another identity signed the receipt; give its chain")
-        links = _prove_through(anchor, claimed, Sidecar.read(chain))
-    return Proven(claimed.seqno, kind_of(claimed.leaf), claimed.leaf, links)
+        sidecar = Sidecar.read(chain)
+        # A retired key's own path proves nothing.
+        links, path = _prove_through(anchor, claimed, sidecar), sidecar.path
+    shown = claimed.authorship
+    author = None if shown is None else author_of(claimed.leaf, path, shown)
+    return Proven(claimed.seqno, kind_of(claimed.leaf), claimed.leaf, links, author)
 
 
 def _prove_through(anchor: Anchor, receipt: Receipt, sidecar: Sidecar) -> int:

@@ -68,7 +68,7 @@ def signers(message: bytes, signed: Json) -> set[str]:
     """The fingerprints of the keys whose signatures in `signed` are on `message`."""
     listed = signed["signatures"][:MOST_SIGNATURES]
     pairs = [_hex([each["key"], each["signature"]]) for each in listed]
-    return {hash_of(key) for key, signature in pairs if _signed(key, signature, message)}
+    return {hash_of(key) for key, signature in pairs if is_signed_by(key, signature, message)}
 
 
 def are_majority(keys: set[str], nodes: list[Json], more: int = 0) -> bool:
@@ -102,7 +102,7 @@ def _nodes(nodes: list[Json]) -> list[list[object]]:
     return [[node["name"], node["url"], bytes.fromhex(node["key"])] for node in nodes]
 
 
-def _signed(spki: bytes, signature: bytes, message: bytes) -> bool:
+def is_signed_by(spki: bytes, signature: bytes, message: bytes) -> bool:
     try:
         match load_der_public_key(spki):
             case ed25519.Ed25519PublicKey() as edwards:

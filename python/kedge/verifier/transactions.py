@@ -29,7 +29,7 @@ STATUSES = {0: "settled"} | HOLD_STATUSES
 TIME_BYTES, SALT_BYTES, DIGEST_BYTES = 6, 16, 32
 HAS_ID, HAS_CHANNEL, HAS_REQUEST_DIGEST, HAS_HOLD = 1, 2, 4, 8
 HAS_DEADLINE, IS_RETURN, HAS_ATTACHMENT, IS_IN_GROUP = 16, 32, 64, 128
-HOLD_ENDING = MARK + 11
+CANCELLATION, HOLD_ENDING = 10, MARK + 11
 
 
 class Body(io.BytesIO):
@@ -38,6 +38,11 @@ class Body(io.BytesIO):
 
     def sized(self, length_size: int) -> bytes:
         return self.read(self.number(length_size))
+
+    def counted(self, length_size: int = 1) -> bytes:
+        """With its length."""
+        length = self.read(length_size)
+        return length + self.read(int.from_bytes(length, "little"))
 
     def text(self, length_size: int = 1) -> str:
         return self.sized(length_size).decode()
@@ -77,6 +82,31 @@ def transaction(leaf: bytes) -> Json:
         found["kind"] in ("payment", "account") and len(body.read()) % DIGEST_BYTES != 0
     )
     return found | {"time": _time(millis) if has_trailer and millis else None}
+
+
+def item_of(leaf: bytes) -> bytes:
+    """What the author of a payment, a cancellation or a decision has signed for it."""
+    kind, whole = leaf[8] & ~MARK, leaf[9 : -SALT_BYTES - TIME_BYTES]
+    if kind == CANCELLATION:
+        return b"\3" + whole
+    if KINDS[kind] != "payment":
+        raise ValueError("no bank asks for such a transaction")
+    body = Body(whole)
+    outcome, payees_bank, bank = body.number(1), body.counted(), body.counted()
+    turn = body.counted() + body.read(8) if kind == 1 else bytes(9)
+    fields = body.counted() + body.counted() + body.counted() + body.read(8) + body.counted(2)
+    if kind == 1:
+        return b"\1" + bank + turn + b"\0" + fields + b"\0"
+    flags = body.number(2)
+    own_id = body.counted() if flags & HAS_ID else b"\0"
+    turn = body.counted() + body.read(8) if flags & HAS_CHANNEL else turn
+    body.read(DIGEST_BYTES if flags & HAS_REQUEST_DIGEST else 0)
+    if leaf[8] != HOLD_ENDING:
+        return b"\1" + bank + turn + own_id + fields + bytes([flags & 0xF8]) + body.read()
+    if STATUSES.get(outcome) == "expired":
+        raise ValueError("nobody asks for an expiry")
+    _ms, named = body.read(4), body.counted()
+    return b"\4" + (payees_bank if named == b"\0" else named) + bank + own_id + bytes([not outcome])
 
 
 def _optional_parts(body: Body) -> Json:

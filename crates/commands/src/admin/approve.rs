@@ -1,8 +1,7 @@
 //! `kedge approve`, and the file in which a plan passes from one operator to the next.
 
-mod custody;
+pub(crate) mod custody;
 mod memory;
-mod token;
 mod words;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,6 +1,7 @@
 //! The flags that say which service to call, and as whom.
 
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -9,15 +10,18 @@ use kedge_client::{BanksFollow, Client, Member, Settings};
 use kedge_node::config::OperatorConfig;
 use kedge_protocol::{AnchorFile, AnchorPath};
 use kedge_trust::Anchor;
+use rustls::sign::SigningKey;
 
 use super::nodes::find;
 use crate::admin::certificate::opening_beside;
 use crate::admin::folder::{Folder, keys_in_certificates, shut_others_out, take_turn};
 use crate::admin::node_lists::{self, List};
 use crate::output::Output;
+use crate::token::{Presence, TokenFlags};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
+#[command(group = clap::ArgGroup::new("own_key").args(["key", "pkcs11"]))]
 pub struct Connection {
     /// The folder that `kedge init` or `kedge cluster up` made; it supplies the flags below
     #[arg(long, value_name = "DIR")]
@@ -51,12 +55,17 @@ pub struct Connection {
         long,
         value_name = "PEM",
         required_unless_present = "dir",
-        requires = "key"
+        requires = "own_key"
     )]
     cert: Option<PathBuf>,
     /// Your private key
     #[arg(long, value_name = "PEM", requires = "cert")]
     key: Option<PathBuf>,
+    #[command(flatten)]
+    token: Box<TokenFlags>,
+    /// A token is opened once, however many clients a command makes.
+    #[arg(skip)]
+    hardware_key: OnceLock<Option<Arc<dyn SigningKey>>>,
     /// Give up after this many seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     timeout: u32,
@@ -93,6 +102,11 @@ impl Connection {
             settings.is_operator = own.is_ok_and(|own| own.iter().all(|it| operators.contains(it)));
         }
         (settings.state, settings.follow) = (self.state.clone(), self.follow);
+        if self.hardware_key.get().is_none() {
+            let opened = self.token.open(&settings.certificate, &Presence)?;
+            (self.hardware_key).get_or_init(|| opened.map(|(key, _)| Arc::new(key) as _));
+        }
+        settings.hardware_key = self.hardware_key.get().cloned().flatten();
         settings.trusts_mirrors = self.trust_mirrors;
         settings.patience = Duration::from_secs(self.timeout.into());
         Ok(settings)

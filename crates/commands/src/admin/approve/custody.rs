@@ -14,9 +14,9 @@ use kedge_trust::{
 use pkcs8::{Document, EncryptedPrivateKeyInfoRef, LineEnding};
 use zeroize::Zeroizing;
 
-use super::token::Token;
 use crate::admin::folder;
 use crate::output::Refusal;
+use crate::token::TokenFlags;
 
 const BEGIN: &str = "-----BEGIN ENCRYPTED PRIVATE KEY-----";
 const END: &str = "-----END ENCRYPTED PRIVATE KEY-----";
@@ -31,46 +31,23 @@ pub struct Custody {
     /// Read the passphrase from this file's first line [default: ask at the terminal]
     #[arg(long, value_name = "FILE", conflicts_with = "pkcs11")]
     passphrase_file: Option<PathBuf>,
-    /// Sign with a key in a token, through this PKCS #11 library
-    #[arg(long, value_name = "LIBRARY", conflicts_with = "key")]
-    pkcs11: Option<PathBuf>,
-    /// The token's label or serial number, if there are several
-    #[arg(long, value_name = "LABEL", conflicts_with = "key")]
-    token: Option<String>,
-    /// The key's label, so that no other key of its type is tried
-    #[arg(long, value_name = "LABEL", conflicts_with = "key")]
-    key_label: Option<String>,
-    /// Read the token's PIN from this file's first line [default: ask at the terminal]
-    #[arg(long, value_name = "FILE", conflicts_with = "key")]
-    pin_file: Option<PathBuf>,
+    #[command(flatten)]
+    token: TokenFlags,
 }
 
 impl Custody {
     /// Signs as the holder of `cert`.
     pub fn sign(&self, cert: &Path, approval: &Approval) -> anyhow::Result<Signature> {
+        if let Some((_, signature)) = self.token.open(cert, approval)? {
+            return Ok(signature);
+        }
         let certificate = certificate_from_pem(&folder::read(cert)?)?;
         let spki = certificate_spki(&certificate)?;
-        let (key, signature) = match (&self.key, &self.pkcs11) {
-            (Some(file), _) => {
-                let key = self.open(file, &Zeroizing::new(folder::read(file)?));
-                let key = key.with_context(|| format!("cannot use {}", file.display()))?;
-                (file.display().to_string(), key.sign(approval))
-            }
-            (None, Some(library)) => {
-                let token = Token::find(library, self.token.as_deref())?;
-                let ask = || secret(&format!("PIN of {token}"), "--pin-file", &self.pin_file);
-                let pin = (!token.has_pin_pad).then(ask).transpose()?;
-                if pin.is_none() {
-                    eprintln!("Enter the PIN of {token} on its reader.");
-                }
-                let pin = pin.as_ref().map(|it| &it[..]);
-                let signature = token.sign(pin, self.key_label.as_deref(), spki, approval);
-                let signature = signature.with_context(|| format!("cannot sign with {token}"))?;
-                (format!("the key in {token}"), signature)
-            }
-            (None, None) => unreachable!("one of the two is required"),
-        };
-        let mismatch = format!("{key} is not the key of {}", cert.display());
+        let file = self.key.as_ref().expect("it or a token is required");
+        let key = self.open(file, &Zeroizing::new(folder::read(file)?));
+        let key = key.with_context(|| format!("cannot use {}", file.display()))?;
+        let signature = key.sign(approval);
+        let mismatch = format!("{} is not the key of {}", file.display(), cert.display());
         let is_own = signature.signer(approval) == Some(Fingerprint::of_spki(spki));
         ensure!(is_own, Refusal::new(Code::BadSettings, mismatch));
         Ok(signature)
@@ -117,7 +94,11 @@ impl Custody {
 }
 
 /// The first line of `file`, which `flag` names, or else what is typed at the terminal, unseen.
-fn secret(what: &str, flag: &str, file: &Option<PathBuf>) -> anyhow::Result<Zeroizing<Vec<u8>>> {
+pub fn secret(
+    what: &str,
+    flag: &str,
+    file: &Option<PathBuf>,
+) -> anyhow::Result<Zeroizing<Vec<u8>>> {
     let Some(file) = file else {
         let typed = rpassword::prompt_password(format!("Type the {what}: ")).map_err(|error| {
             let message =

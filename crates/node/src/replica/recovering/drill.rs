@@ -351,6 +351,10 @@ impl Service for Port {
         self.https().policy_version()
     }
 
+    fn scope(&self) -> Option<kedge_trust::Scope> {
+        self.https().scope()
+    }
+
     fn keepers_version(&self) -> Option<u64> {
         self.https().keepers_version()
     }

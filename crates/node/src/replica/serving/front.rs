@@ -13,7 +13,7 @@ use kedge_node_follow as follow;
 use kedge_peer::{self as peer, Stream};
 use kedge_protocol::{Refusal, Reply};
 use kedge_restore::Phase;
-use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
+use kedge_trust::{Code, Fingerprint, Lineage, Scope, Seqno};
 use tokio::time::timeout;
 
 use super::maintenance::describe_archive;
@@ -272,6 +272,11 @@ impl Service for Replica {
         let (directory, running) = (self.known_directory()?, self.running()?);
         let policy = directory.lineage().policy_of(&running.engine.core.identity);
         policy.map(|policy| policy.version)
+    }
+
+    fn scope(&self) -> Option<Scope> {
+        let core = &self.running()?.engine.core;
+        Some(Scope::of(core.ledger.head.ledger, core.chain.links()))
     }
 
     fn keepers_version(&self) -> Option<u64> {

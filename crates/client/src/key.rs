@@ -1,0 +1,111 @@
+//! The caller's key, which proves who calls and signs what he asks for.
+//!
+//! Invariant: a key that may take long, as one in a token does, never signs on a runtime's thread.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kedge_trust::{
+    Fingerprint, KeyKind, Signature, Statement, certificate_from_pem, certificate_spki,
+};
+use kedge_wire::without_byte_order_mark;
+use rustls::SignatureScheme;
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::PrivateKeyDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::sign::CertifiedKey;
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
+
+use crate::error::unusable;
+use crate::tls::read;
+use crate::{Error, Settings};
+
+pub(crate) struct Key {
+    pub(crate) certified: Arc<CertifiedKey>,
+    spki: Bytes,
+    kind: KeyKind,
+    /// Hardware is given one order at a time. A key in memory has no turns.
+    turn: Option<Arc<Mutex<()>>>,
+}
+
+impl Key {
+    pub(crate) fn read(settings: &Settings) -> Result<Self, Error> {
+        let path = &settings.certificate;
+        let der = certificate_from_pem(&read(path)?).map_err(unusable(path))?;
+        let spki = Bytes::copy_from_slice(certificate_spki(&der).map_err(unusable(path))?);
+        let certified = match &settings.hardware_key {
+            Some(key) => CertifiedKey::new(vec![der.into()], key.clone()),
+            None => from_file(der, path, &settings.key)?,
+        };
+        let other = "its key is none of P-256, P-384, P-521, Ed25519 and RSA";
+        Ok(Self {
+            kind: KeyKind::of_spki(&spki).ok_or_else(|| unusable(path)(other))?,
+            certified: Arc::new(certified),
+            spki,
+            turn: settings.hardware_key.as_ref().map(|_| Arc::default()),
+        })
+    }
+
+    pub(crate) fn fingerprint(&self) -> Fingerprint {
+        Fingerprint::of_spki(&self.spki)
+    }
+
+    pub(crate) fn is_in_hardware(&self) -> bool {
+        self.turn.is_some()
+    }
+
+    /// Returns once it has signed all that it has been given.
+    pub(crate) async fn until_free(&self) {
+        if let Some(turn) = &self.turn {
+            drop(turn.lock().await);
+        }
+    }
+
+    pub(crate) async fn sign(&self, statement: &impl Statement) -> Result<Signature, String> {
+        let signer = self.certified.key.choose_scheme(&[scheme_of(self.kind)]);
+        let signer = signer.ok_or("it is not of its certificate's type")?;
+        let message = statement.message();
+        let signature = match (&self.turn, self.kind) {
+            // These take less time than a change of thread.
+            (None, KeyKind::Ed25519 | KeyKind::P256) => signer.sign(&message),
+            (turn, _) => {
+                let turn = match turn {
+                    Some(turn) => Some(turn.clone().lock_owned().await),
+                    None => None,
+                };
+                let signed = spawn_blocking(move || (signer.sign(&message), turn).0).await;
+                signed.map_err(|ended| ended.to_string())?
+            }
+        };
+        Ok(Signature {
+            key: self.spki.clone(),
+            signature: signature.map_err(|why| why.to_string())?.into(),
+        })
+    }
+}
+
+/// The one algorithm with which a key of that kind signs a statement.
+pub fn scheme_of(kind: KeyKind) -> SignatureScheme {
+    match kind {
+        KeyKind::Ed25519 => SignatureScheme::ED25519,
+        KeyKind::Rsa => SignatureScheme::RSA_PKCS1_SHA256,
+        KeyKind::P256 => SignatureScheme::ECDSA_NISTP256_SHA256,
+        KeyKind::P384 => SignatureScheme::ECDSA_NISTP384_SHA384,
+        KeyKind::P521 => SignatureScheme::ECDSA_NISTP521_SHA512,
+    }
+}
+
+fn from_file(der: Vec<u8>, certificate: &Path, key: &Path) -> Result<CertifiedKey, Error> {
+    let private = PrivateKeyDer::from_pem_slice(without_byte_order_mark(&read(key)?))
+        .map_err(|_| unusable(key)("it holds no unencrypted PEM private key"))?;
+    CertifiedKey::from_der(vec![der.into()], private, &aws_lc_rs::default_provider()).map_err(
+        |error| {
+            unusable(key)(format!(
+                "it is not a supported key of {} ({error})",
+                certificate.display()
+            ))
+        },
+    )
+}

@@ -1,0 +1,190 @@
+//! Signs each write as an order, and again only when the last one will no longer do.
+//!
+//! A second order for one request is as harmless as a second attempt: its ids, or its turn on a
+//! channel, are the same.
+
+use std::time::{Duration, SystemTime};
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use hyper::header::HeaderValue;
+use kedge_books::{PaymentId, Request};
+use kedge_trust::{Scope, Seed, SignedOrder, Time};
+use kedge_wire::{DecisionsRequest, PaymentsRequest, Signer};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::Client;
+use crate::trust::Era;
+use crate::write::Write;
+
+/// An intruder can leave the ledger's time ten minutes ahead, and an order must outlast that.
+const LIFE: Duration = Duration::from_secs(30 * 60);
+const RENEWED_AFTER: Duration = Duration::from_secs(15 * 60);
+
+/// What a write asks for.
+#[derive(Clone, Copy)]
+pub(crate) enum Asked<'a> {
+    Payments(&'a PaymentsRequest<'a>),
+    Decisions(&'a DecisionsRequest<'a>),
+    Cancellation(PaymentId),
+}
+
+impl Asked<'_> {
+    /// `None` for one that the service will refuse as it stands, and say why.
+    fn request(self, signer: &Signer) -> Option<Request> {
+        let bank = signer.bank.as_deref()?;
+        match self {
+            Self::Payments(request) => request.by(bank).ok(),
+            Self::Decisions(request) => request.by(bank).ok(),
+            Self::Cancellation(id) => Some(Request::cancel(bank, id)),
+        }
+    }
+}
+
+/// An order as it is sent.
+#[derive(Clone)]
+pub(crate) struct Sealed {
+    pub(crate) order: HeaderValue,
+    pub(crate) seed: HeaderValue,
+    signer: Signer,
+    signed: Time,
+}
+
+impl Sealed {
+    /// A clock that has been set back may have been far ahead of the ledger's.
+    fn will_do(&self, signer: &Signer, now: Time) -> bool {
+        let age = now.millis().checked_sub(self.signed.millis());
+        self.signer == *signer && age.is_some_and(|it| Duration::from_millis(it) < RENEWED_AFTER)
+    }
+}
+
+/// Why an attempt was not made.
+pub(crate) enum Unsigned {
+    /// The identity has changed since the node was checked.
+    Outdated,
+    Failed(String),
+}
+
+/// The scope of the identity that is held.
+#[derive(Default)]
+pub(crate) struct HeldScope(Mutex<Option<(Era, Scope)>>);
+
+impl Client {
+    /// Returns once the key has signed all that it has been given. A program that gathers payments into
+    /// requests waits for this first, so that slow hardware gets all that is due in one order.
+    pub async fn until_key_is_free(&self) {
+        self.route.transport.key.until_free().await;
+    }
+
+    /// Gives `write` an order for a node that was checked in `era`. It gets none if that node has not
+    /// `told` whose key this is, as one from before orders does not.
+    pub(crate) async fn sign(
+        &self,
+        (asked, write): (Asked<'_>, &mut Write),
+        (era, told): (Era, Option<Signer>),
+        limit: Duration,
+    ) -> Result<(), Unsigned> {
+        let Some(mut signer) = told else {
+            return Ok(());
+        };
+        signer.scope = self.scope(era, signer.scope)?;
+        let signed = Time::from(SystemTime::now());
+        if (write.order.as_ref()).is_some_and(|it| it.will_do(&signer, signed)) {
+            return Ok(());
+        }
+        let expires = Time::from_millis(signed.millis() + LIFE.as_millis() as u64);
+        let (seed, request) = (Seed::generate(), asked.request(&signer));
+        let Some(order) = request.and_then(|it| it.order(signer.scope, (signed, expires), &seed))
+        else {
+            return Ok(());
+        };
+        let signature = timeout(limit, self.route.transport.key.sign(&order)).await;
+        let signature = signature.unwrap_or_else(|_| Err(format!("it took over {limit:?}")));
+        let signature =
+            signature.map_err(|why| Unsigned::Failed(format!("the key did not sign: {why}")))?;
+        write.order = Some(Sealed {
+            order: header(&SignedOrder { order, signature }.to_bytes()),
+            seed: header(&seed.0),
+            signer,
+            signed,
+        });
+        Ok(())
+    }
+
+    /// A bank uses one key for a test copy too. An intruder there says that it is the real service, and
+    /// takes the bank's test payments to that. So the certificate says what the scope is. Under one from
+    /// before orders, only the first replica to say so is believed.
+    fn scope(&self, era: Era, told: Scope) -> Result<Scope, Unsigned> {
+        let transport = &self.route.transport;
+        let mut held = transport.scope.0.lock();
+        if held.is_none_or(|(of, _)| of != era) {
+            let scope = told;
+            if transport.trust.era() != era {
+                return Err(Unsigned::Outdated);
+            }
+            *held = Some((era, scope));
+        }
+        Ok(held.expect("it has been set").1)
+    }
+}
+
+fn header(bytes: &[u8]) -> HeaderValue {
+    let text = BASE64_URL_SAFE_NO_PAD.encode(bytes);
+    let mut value = HeaderValue::try_from(text).expect("base64 is text");
+    // No two are alike, so HTTP/2 is not to keep them in its table.
+    value.set_sensitive(true);
+    value
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_trust::LedgerId;
+    use serde_json::{Value, from_value};
+
+    use super::*;
+
+    fn signer(is_drill: bool, bank: &str) -> Signer {
+        let (ledger, import) = (LedgerId([2; 16]), None);
+        Signer {
+            scope: Scope {
+                ledger,
+                import,
+                is_drill,
+            },
+            bank: Some(bank.into()),
+        }
+    }
+
+    #[test]
+    fn each_request_among_the_vectors_has_its_listed_root() {
+        let golden = include_str!("../../trust/tests/golden/orders/requests.json");
+        let (golden, signer): (Value, _) = (golden.parse().unwrap(), signer(false, "north"));
+        for case in golden["cases"].as_array().unwrap() {
+            let body = case["body"].clone();
+            let request = match case["path"].as_str().unwrap() {
+                "/v1/payments" => Asked::Payments(&from_value(body).unwrap()).request(&signer),
+                "/v1/decisions" => Asked::Decisions(&from_value(body).unwrap()).request(&signer),
+                _ => Asked::Cancellation("a/b é".parse().unwrap()).request(&signer),
+            };
+            let (times, seed) = ((Time::UNSET, Time::UNSET), Seed([5; 32]));
+            let order = request.unwrap().order(signer.scope, times, &seed).unwrap();
+            assert_eq!(case["root"], order.root.to_string(), "{}", case["name"]);
+            assert_eq!(case["atomic"], order.is_atomic, "{}", case["name"]);
+        }
+    }
+
+    #[test]
+    fn an_order_is_signed_again_only_for_another_signer_or_time() {
+        let minute = |count: u64| Time::from_millis(count * 60_000);
+        let sealed = Sealed {
+            order: header(&[]),
+            seed: header(&[]),
+            signer: signer(false, "north"),
+            signed: minute(100),
+        };
+        let will_do = |at| sealed.will_do(&signer(false, "north"), minute(at));
+        assert_eq!([99, 100, 114, 115].map(will_do), [false, true, true, false]);
+        assert!(!sealed.will_do(&signer(true, "north"), minute(100)));
+        assert!(!sealed.will_do(&signer(false, "south"), minute(100)));
+    }
+}
