@@ -15,7 +15,7 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use kedge_books::limits::MAX_CHANNELS;
-use kedge_books::{Batch, Change, OfferedOrder, Payment, Precondition, Principal, Reply, Request};
+use kedge_books::{Batch, Change, OfferedOrder, Precondition, Principal, Reply, Request};
 use kedge_peer::tls::host_and_port;
 use kedge_protocol::{Refusal, Removals, Submission};
 use kedge_tasks::offload;
@@ -102,27 +102,12 @@ pub(super) async fn pay(
     http: extract::Request,
 ) -> Result<Response, ApiError> {
     let parser = Parser::Bank(|bank, json| {
-        let PaymentsRequest {
-            channel,
-            sequence,
-            payments,
-            atomic,
-        } = from_json(json).map_err(ApiError::malformed)?;
-        if channel.is_some() != sequence.is_some() {
-            let field = if channel.is_some() {
-                "sequence"
-            } else {
-                "channel"
-            };
-            return Err(ApiError::malformed(format!("missing field `{field}`")));
+        let request: PaymentsRequest = from_json(json).map_err(ApiError::malformed)?;
+        match (&request.channel, request.sequence) {
+            (Some(_), None) => Err(ApiError::malformed("missing field `sequence`")),
+            (None, Some(_)) => Err(ApiError::malformed("missing field `channel`")),
+            _ => request.by(bank).map_err(ApiError::malformed),
         }
-        let turn = channel.as_deref().zip(sequence);
-        let payments = payments.iter().map(Payment::borrowed);
-        let batch = match atomic {
-            true => Batch::atomic(bank, turn, payments),
-            false => Batch::on(bank, turn, payments),
-        };
-        batch.map(Request::Payments).map_err(ApiError::malformed)
     });
     write(&api, http, parser).await
 }
@@ -135,9 +120,8 @@ pub(super) async fn decide(
     http: extract::Request,
 ) -> Result<Response, ApiError> {
     let parser = Parser::Bank(|bank, json| {
-        let DecisionsRequest { decisions, atomic } =
-            from_json(json).map_err(ApiError::malformed)?;
-        Request::decisions(bank, decisions.into_owned(), atomic).map_err(ApiError::malformed)
+        let request: DecisionsRequest = from_json(json).map_err(ApiError::malformed)?;
+        request.by(bank).map_err(ApiError::malformed)
     });
     write(&api, http, parser).await
 }

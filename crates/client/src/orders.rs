@@ -118,7 +118,7 @@ impl Client {
         let transport = &self.route.transport;
         let mut held = transport.scope.0.lock();
         if held.is_none_or(|(of, _)| of != era) {
-            let scope = told;
+            let scope = transport.trust.anchor().scope().unwrap_or(told);
             if transport.trust.era() != era {
                 return Err(Unsigned::Outdated);
             }

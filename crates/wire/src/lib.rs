@@ -31,10 +31,6 @@ pub use status::*;
 pub const PRECONDITION_HEADER: &str = "kedge-precondition";
 /// With `true`, a replica is removed even if too few would be at work to reopen after a restart.
 pub const FORCE_HEADER: &str = "kedge-force";
-/// A write's signed order, in base64url without padding. See [`kedge_trust::SignedOrder`].
-pub const ORDER_HEADER: &str = "kedge-order";
-/// The seed of that order's salts, written alike.
-pub const SEED_HEADER: &str = "kedge-seed";
 /// The largest request body.
 pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// The most transactions in one page.

@@ -3,9 +3,9 @@
 use kedge_trust::{Hash, LedgerId, Scope};
 use serde::{Deserialize, Serialize};
 
-/// A write's signed order, in base64url.
+/// A write's signed order, in base64url without padding. See [`kedge_trust::SignedOrder`].
 pub const ORDER_HEADER: &str = "kedge-order";
-/// The seed of that order's salts, in base64url.
+/// The seed of that order's salts, written alike.
 pub const SEED_HEADER: &str = "kedge-seed";
 /// With `true`, a receipt shows who signed its transaction. Verifiers before 0.6 refuse such a receipt.
 pub const AUTHORSHIP_HEADER: &str = "kedge-authorship";
