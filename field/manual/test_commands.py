@@ -7,10 +7,12 @@ import json
 import re
 import shutil
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
-from rigs.manual import ROOT, Reader, blocks, pages
+from kedge import Client
+from rigs.manual import ROOT, Reader, blocks, pages, python_in
 from rigs.service import KEEPERS, LONG, SAMPLE, expect, free_port, kedge, require, table, within
 
 SETUP, APPROVALS, RUNNING, DISASTER, CHANGES, ARCHIVE, LAST_RESORT = (
@@ -166,6 +168,24 @@ def test_a_bank_pays_and_reads(site, reader):
         reader.do(page)
     urls = site.dir / "replicas.txt"
     expect(within(LONG, urls.exists) and url in urls.read_text(), "the replicas' URLs", "none")
+
+
+def test_a_banks_program_pays_once_and_follows_its_feed(site, service, monkeypatch):
+    monkeypatch.chdir(site.dir)
+    shutil.copy(service.identity, site.dir)
+    for kind in ("pem", "key"):
+        shutil.copy(service.office / f"banks/bank.{kind}", f"bank01.{kind}")
+    urls = [f"https://127.0.0.1:{port}" for port in service.ports_of(*service.replicas)]
+    message = Mock(payer="A", payee="B", amount=5, uetr="delivered-twice")
+    exec(python_in(PAYING), {"URLS": urls, "queue": [message, message]})
+    first, second = (call.args[0] for call in message.acknowledge.call_args_list)
+    assert (first.status, second.seqno, service.balance()) == ("settled", first.seqno, 5)
+
+    books = Mock(**{"cursor.return_value": None, "record.side_effect": InterruptedError})
+    client = Client(urls, identity="service.pem", certificate="bank01.pem", key="bank01.key")
+    with client, pytest.raises(InterruptedError):
+        exec(python_in(READING), {"bank": client, "books": books})
+    assert [it["id"] for it in books.record.call_args.args[0]] == ["delivered-twice"]
 
 
 @pytest.mark.parametrize("page", ALONE)

@@ -50,6 +50,11 @@ def blocks(page):
     return found
 
 
+def python_in(page):
+    (code,) = (it[3] for it in FENCED.finditer((ROOT / page).read_text()) if it[2] == "python")
+    return code
+
+
 def is_in(shown, output):
     """`...` stands for any text, and any run of spaces for any other."""
     parts = (r"\s+".join(map(re.escape, part.split())) for part in shown.split("..."))

@@ -10,8 +10,7 @@ disk_budget = "200GB"                # optional
 ```
 
 It holds no key, but Kedge does not encrypt segments, so limit who may read it. Nothing in it is believed
-until it verifies under the ledger's signed root, and a running service never waits for it. Without [keepers](../../docs/overview.md), replicas that all restart
-reopen only once it has answered, since only it can show that the service was recovered elsewhere. If it is lost, run `kedge archive init` on an empty one.
+until it verifies under the ledger's signed root, and a running service never waits for it. If it is lost, run `kedge archive init` on an empty one.
 
 | file | when it is uploaded |
 | --- | --- |
