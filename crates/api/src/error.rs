@@ -71,6 +71,7 @@ impl From<Refusal> for ApiError {
             after: None,
             epoch: None,
             precondition: None,
+            previous: None,
             now: None,
         })
     }

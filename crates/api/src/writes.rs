@@ -163,6 +163,7 @@ pub(super) async fn acknowledge(
     epoch: Result<Path<u64>, PathRejection>,
     http: extract::Request,
 ) -> Result<Response, ApiError> {
+    let order = offered_order(&http);
     let (mut caller, _) = receive(&api, http, Writer::Bank).await?;
     let epoch = Epoch(epoch?.0);
     let listed = ask(&api, &mut caller, Query::History(HistoryQuery::Recoveries)).await?;
@@ -174,7 +175,11 @@ pub(super) async fn acknowledge(
     };
     if let (Some(false), Principal::Bank(bank)) = (recovery.acknowledged, caller.principal) {
         let change = Request::Changes(vec![Change::AcknowledgeLoss { bank, epoch }]);
-        let done = api.service.submit(caller.key, change).await?;
+        let submission = Submission {
+            order,
+            ..Submission::new(caller.key, change)
+        };
+        let done = api.service.submit_as(submission).await?;
         respond(&api, done.reply, 1, None)?;
         checkpoint = done.checkpoint;
     }
@@ -369,6 +374,11 @@ pub(super) fn respond(
             Err(error)
         }
         Reply::TurnedBack(why) => Err(why.into()),
+        Reply::OrderTurnedBack(why, previous) => {
+            let mut error = ApiError::from(why);
+            error.0.previous = Some(previous.into());
+            Err(error)
+        }
         Reply::TooManyChannels => {
             let message = format!("a bank may have {MAX_CHANNELS} channels; use one that exists");
             Err(ApiError::new(Code::TooManyChannels, message))

@@ -23,6 +23,7 @@ pub use self::signing::{Signers, Signing};
 use crate::approvals::Threshold;
 use crate::intent::Versions;
 use crate::limits::{self, MAX_BANKS, MAX_KEYS, MAX_URL_BYTES};
+use crate::orders::Sequence;
 use crate::placement::Placement;
 use crate::wire::{self, Malformed};
 
@@ -117,9 +118,11 @@ pub struct Directory {
     /// `None` before format 5. A ledger has orders only with this.
     #[serde(skip)]
     pub(crate) signing: Option<Signing>,
-    /// Only executing a block moves these.
+    /// Only executing a block moves these two.
     #[serde(skip)]
     pub(crate) versions: Arc<Versions>,
+    #[serde(skip)]
+    pub(crate) sequence: Arc<Sequence>,
 }
 
 /// What format 2 adds. It is stored after the rest, and only if it holds anything, so a directory
@@ -143,6 +146,7 @@ enum Section {
     RecoverAfter(NonZeroU32),
     Controls(Controls),
     Signing(Signing),
+    Sequence(Sequence),
 }
 
 impl Default for Directory {
@@ -163,6 +167,7 @@ impl Default for Directory {
             controls: Controls::default(),
             signing: None,
             versions: Arc::default(),
+            sequence: Arc::default(),
         }
     }
 }
@@ -275,6 +280,9 @@ impl Directory {
             sections.push(Section::Controls(self.controls.clone()));
         }
         sections.extend(self.signing.clone().map(Section::Signing));
+        if *self.sequence != Sequence::default() {
+            sections.push(Section::Sequence((*self.sequence).clone()));
+        }
         if sections.is_empty() && self.additions == Additions::default() {
             return Vec::new();
         }
@@ -302,6 +310,7 @@ impl Directory {
                 Section::RecoverAfter(millis) => directory.recover_after_ms = Some(millis),
                 Section::Controls(controls) => directory.controls = controls,
                 Section::Signing(signing) => directory.signing = Some(signing),
+                Section::Sequence(orders) => directory.sequence = Arc::new(orders),
                 Section::Versions(versions) => directory.versions = Arc::new(versions),
             }
         }

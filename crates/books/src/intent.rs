@@ -289,7 +289,7 @@ impl Directory {
     /// Whether more than versions tells the two apart.
     pub(crate) fn differs_from(&self, other: &Self) -> bool {
         let mut own = self.clone();
-        own.versions = other.versions.clone();
+        (own.versions, own.sequence) = (other.versions.clone(), other.sequence.clone());
         own != *other || self.versions.forced_out != other.versions.forced_out
     }
 }

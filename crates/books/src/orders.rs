@@ -6,18 +6,30 @@
 //!
 //! Invariant: a request and its leaves give the same [items], so a block alone shows what was signed.
 
+mod instruction;
 mod items;
 mod recorded;
+mod sequence;
+mod unsigned;
+mod vouching;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_trust::merkle::root_of;
-use kedge_trust::{Fingerprint, Hash, LedgerId, Order, OrderFault, Scope, Seed, SignedOrder, Time};
+use kedge_trust::{
+    Fingerprint, Hash, LedgerId, Link, Order, OrderFault, Scope, Seed, SignedOrder, Time,
+};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::instruction::instructed_by;
+pub use self::instruction::{Instructed, Instruction};
 pub use self::items::item_of;
-pub(crate) use self::recorded::{check, omissions};
+pub(crate) use self::recorded::{check, instructed_at, omissions};
+pub(crate) use self::sequence::Sequence;
+pub(crate) use self::unsigned::Unadmitted;
+pub use self::vouching::Finding;
+pub(crate) use self::vouching::signatures_in;
 use crate::directory::{Directory, Principal};
 use crate::request::Request;
 use crate::state::State;
@@ -61,6 +73,26 @@ pub(crate) struct Checked {
 }
 
 impl Checked {
+    /// If `signed` signs just the items with these hashes, atomically or not.
+    fn new(
+        signed: SignedOrder,
+        seed: Seed,
+        (hashes, is_atomic): (Vec<Hash>, bool),
+    ) -> Result<Self, OrderFault> {
+        let order = &signed.order;
+        if (order.items.into(), order.root, order.is_atomic)
+            != (hashes.len(), root_of(&hashes), is_atomic)
+        {
+            return Err(OrderFault::OtherItems);
+        }
+        Ok(Self {
+            author: signed.author()?,
+            signed,
+            seed,
+            hashes,
+        })
+    }
+
     /// About how many bytes its leaf has.
     pub fn weight(&self) -> usize {
         let signature = &self.signed.signature;
@@ -92,19 +124,8 @@ impl Request {
     /// This request with its order, if that signs just this. The work is done here, so that the thread that
     /// executes need not.
     pub fn signed(mut self, signed: SignedOrder, seed: Seed) -> Result<Self, OrderFault> {
-        let (hashes, is_atomic) = items::of_request(&self, &seed).ok_or(OrderFault::OtherItems)?;
-        let order = &signed.order;
-        if (order.items.into(), order.root, order.is_atomic)
-            != (hashes.len(), root_of(&hashes), is_atomic)
-        {
-            return Err(OrderFault::OtherItems);
-        }
-        let checked = Some(Arc::new(Checked {
-            author: signed.author()?,
-            signed,
-            seed,
-            hashes,
-        }));
+        let items = items::of_request(&self, &seed).ok_or(OrderFault::OtherItems)?;
+        let checked = Some(Arc::new(Checked::new(signed, seed, items)?));
         match &mut self {
             Self::Payments(batch) => batch.order = checked,
             Self::Cancel(cancel) => cancel.order = checked,
@@ -119,14 +140,16 @@ impl Request {
             Self::Payments(batch) => batch.order.as_deref(),
             Self::Cancel(cancel) => cancel.order.as_deref(),
             Self::Decisions(decisions) => decisions.order.as_deref(),
+            Self::Instructed(it) => Some(&it.order),
             _ => None,
         }
     }
 }
 
-/// What one block demands of banks' requests. The leader and all who judge it go by this.
+/// What one block demands of requests. The leader and all who judge it go by this.
 pub(crate) struct Demands {
     directory: Arc<Directory>,
+    links: Arc<Vec<Link>>,
     scope: Scope,
     time: Time,
 }
@@ -136,6 +159,7 @@ impl Demands {
     pub fn of(state: &State, ledger: LedgerId, time: Time) -> Option<Self> {
         state.directory.signing.as_ref().map(|_| Self {
             directory: state.directory.clone(),
+            links: state.links.clone(),
             scope: Scope::of(ledger, state.links()),
             time,
         })
@@ -152,12 +176,29 @@ impl Demands {
         }
     }
 
-    /// Gives the bank whose order it is.
-    pub fn admit(&self, order: &Order, author: &Fingerprint) -> Result<String, OrderFault> {
+    /// Gives whose order it is: a bank's or an operator's.
+    pub fn admit(&self, order: &Order, author: &Fingerprint) -> Result<Principal, OrderFault> {
         order.check_place(&self.scope, self.time)?;
         match self.directory.principal(author) {
-            Some(Principal::Bank(bank)) => Ok(bank),
+            Some(role @ (Principal::Bank(_) | Principal::Operator)) => Ok(role),
             _ => Err(OrderFault::OtherAuthor),
+        }
+    }
+
+    /// Whether a leader books `it` under its order. As in [`Self::choose`], an author that need not sign is
+    /// served whatever his clock reads.
+    pub fn takes(&self, it: &Instructed) -> Result<bool, OrderFault> {
+        let role = self.directory.principal(&it.order.author);
+        let role =
+            (role.filter(|role| it.what.request.suits(role))).ok_or(OrderFault::OtherAuthor)?;
+        let unsigned = match &role {
+            Principal::Bank(bank) => self.admit_unsigned(bank.as_bytes()),
+            _ => self.admit_unsigned_operator(),
+        };
+        match self.admit(&it.order.signed.order, &it.order.author) {
+            Ok(_) => Ok(true),
+            Err(OrderFault::Expired | OrderFault::Early) if unsigned.is_ok() => Ok(false),
+            Err(fault) => Err(fault),
         }
     }
 
@@ -172,7 +213,7 @@ impl Demands {
         let unsigned = self.admit_unsigned(bank.as_bytes()).map(|()| None);
         let Some(it) = order else { return unsigned };
         match self.admit(&it.signed.order, &it.author) {
-            Ok(by) if by == bank => Ok(order),
+            Ok(Principal::Bank(by)) if by == bank => Ok(order),
             Ok(_) => Err(OrderFault::OtherAuthor),
             Err(fault @ (OrderFault::Expired | OrderFault::Early)) => unsigned.or(Err(fault)),
             Err(fault) => Err(fault),

@@ -11,10 +11,10 @@
 use std::fmt;
 use std::str::FromStr;
 
-use kedge_trust::{Epoch, Fingerprint, Seqno, Term};
+use kedge_trust::{Epoch, Fingerprint, OrderFault, Seqno, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Directory, Request, Version};
+use crate::{Change, Directory, Effects, Reply, Request, Version};
 
 /// The version that a request replaces, as a leader gave it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +43,21 @@ pub struct Trial {
     /// Whether it would alter an account's limits or the directory, other than in their versions.
     pub alters: bool,
     pub unfreezes: bool,
+    /// Whether its order names too early a `previous`. It then counts as one that alters.
+    pub is_outdated: bool,
+}
+
+impl Trial {
+    pub(crate) fn of(reply: &Reply, effects: &Effects) -> Self {
+        let is_outdated = matches!(reply, Reply::OrderRefused(OrderFault::Outdated, _));
+        Self {
+            is_refused: matches!(reply, Reply::Changes(Err(_))),
+            alters: effects.has_change() || is_outdated,
+            unfreezes: (effects.limits.iter())
+                .any(|it| it.before.is_some_and(|before| before.frozen) && !it.after.frozen),
+            is_outdated,
+        }
+    }
 }
 
 /// The end of a leader's log, by which it judges an operator's request.
@@ -70,14 +85,19 @@ impl Present<'_> {
         if named == Some(Precondition::NEW) {
             return Err(TurnedBack::Stale(now));
         }
-        let Some(undone) = self.undone_by(sender, request) else {
+        let Some(undone) = self.directory.undone_by(sender, request) else {
             return Ok(());
         };
         match named {
-            None if !trial.unfreezes && !self.may_list_again(request) => Ok(()),
+            None if !trial.is_outdated && !trial.unfreezes && !self.may_list_again(request) => {
+                Ok(())
+            }
             None => Err(TurnedBack::Stale(now)),
             Some(it) if (it.epoch, it.term) == (now.epoch, now.term) && undone <= it.version => {
-                Ok(())
+                match trial.is_outdated {
+                    true => Err(TurnedBack::Stale(now)),
+                    false => Ok(()),
+                }
             }
             Some(Precondition { epoch, seen, .. })
                 if epoch == now.epoch && self.changed <= seen =>
@@ -88,6 +108,13 @@ impl Present<'_> {
         }
     }
 
+    fn may_list_again(&self, request: &Request) -> bool {
+        let may = |change| self.directory.versions.may_list_again(change);
+        matches!(request, Request::Changes(changes) if changes.iter().any(may))
+    }
+}
+
+impl Directory {
     /// The newest version that `request` could undo, unless it can undo nothing.
     ///
     /// An approval names a version of its own, which every change that needs one moves. So those
@@ -95,10 +122,10 @@ impl Present<'_> {
     ///
     /// But a stop needs no approval. A plan to lift one is held up on its way, and the bank finds a second
     /// theft and stops again. The plan then arrives, and the thief pays. The same goes for a freeze.
-    fn undone_by(&self, sender: Fingerprint, request: &Request) -> Option<Version> {
-        let versions = &self.directory.versions;
+    pub(crate) fn undone_by(&self, sender: Fingerprint, request: &Request) -> Option<Version> {
+        let versions = &self.versions;
         let is_ordered_by_approval = |change: &Change| {
-            self.directory.needs_approval(change)
+            self.needs_approval(change)
                 && !matches!(change, Change::LiftStop { .. } | Change::Unfreeze { .. })
         };
         match request {
@@ -112,16 +139,11 @@ impl Present<'_> {
                     Change::RevokeKey { .. } => versions.undone_by(change, sender),
                     _ => versions
                         .undone_by(change, sender)
-                        .max(self.directory.last_described(change)),
+                        .max(self.last_described(change)),
                 })
                 .max(),
             _ => None,
         }
-    }
-
-    fn may_list_again(&self, request: &Request) -> bool {
-        let may = |change| self.directory.versions.may_list_again(change);
-        matches!(request, Request::Changes(changes) if changes.iter().any(may))
     }
 }
 

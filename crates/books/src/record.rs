@@ -16,7 +16,7 @@ pub use self::mention::{HoldParties, Mention, Parties, hold_parties, mention, pa
 pub(crate) use self::parts::{PartBytes, Parts};
 pub use self::payments::{BankId, IdRunRoot};
 pub(crate) use self::payments::{EmptyRequestRecord, PaymentRecord};
-use crate::account::AccountChange;
+use crate::account::{AccountChange, NewAccount};
 use crate::directory::{Change, Signers};
 use crate::limits::MAX_AMOUNT;
 use crate::state::limits::Limit;
@@ -61,6 +61,15 @@ pub(crate) struct AccountRecord<'a> {
 }
 
 impl<'a> AccountRecord<'a> {
+    pub fn of(account: &'a NewAccount) -> Self {
+        Self {
+            id: &account.id,
+            bank: &account.bank,
+            currency: &account.currency,
+            credit_limit: account.credit_limit,
+        }
+    }
+
     pub fn read(body: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader::new(body);
         let record = Self::read_fields(&mut reader)?;

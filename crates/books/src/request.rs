@@ -1,7 +1,10 @@
 //! What can be asked of the ledger, and what it answers.
 
+use std::sync::Arc;
+
 use kedge_trust::{
-    Evidence, Fingerprint, Format, LedgerId, Link, OrderFault, PublicKey, Seqno, Time,
+    Evidence, Fingerprint, Format, Hash, LedgerId, Link, OrderFault, PublicKey, Seqno, Signature,
+    Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +15,7 @@ use crate::hold::{Decision, Decisions};
 use crate::id_check::{Cancel, Fate};
 use crate::intent::Intent;
 use crate::limits::{self, Invalid};
+use crate::orders::{Finding, Instructed};
 use crate::outcome::Outcome;
 use crate::precondition::TurnedBack;
 use crate::record::IdRunRoot;
@@ -43,6 +47,11 @@ pub enum Request {
     Decisions(Decisions),
     /// Ends up to [`limits::MAX_EXPIRIES`] holds whose time is up. Only the leader asks for it.
     Expire,
+    /// Evidence or runs, with the keepers' signatures. Only the leader asks for it.
+    Vouched(Finding, Vec<Signature>),
+    /// Accounts or changes with their order. It never leaves the leader, and must stay the last variant.
+    #[serde(skip)]
+    Instructed(Arc<Instructed>),
 }
 
 impl Request {
@@ -74,6 +83,22 @@ impl Request {
         }
     }
 
+    /// What it asks for, apart from any order for accounts or changes.
+    pub fn plain(&self) -> &Self {
+        match self {
+            Self::Instructed(it) => &it.what.request,
+            other => other,
+        }
+    }
+
+    /// The changes to the directory that a caller asks for.
+    pub fn changes(&self) -> &[Change] {
+        match self.plain() {
+            Self::Changes(changes) => changes,
+            _ => &[],
+        }
+    }
+
     /// Whether it removes a replica or a spare, or may make a spare of a replica.
     pub fn removes_a_log_holder(&self) -> bool {
         let is_removal = |change: &Change| {
@@ -82,7 +107,7 @@ impl Request {
                 Change::RemoveReplica { .. } | Change::RemoveSpare { .. } | Change::AddSpare(_)
             )
         };
-        matches!(self, Self::Changes(changes) if changes.iter().any(is_removal))
+        self.changes().iter().any(is_removal)
     }
 
     /// Whether the holder of a key in this role may ask for it.
@@ -94,7 +119,7 @@ impl Request {
             (_, Principal::Operator) => !change.is_lineage(),
             _ => false,
         };
-        match (self, role) {
+        match (self.plain(), role) {
             (Self::Payments(_) | Self::Cancel(_) | Self::Decisions(_), Principal::Bank(bank)) => {
                 self.paying_bank() == Some(bank)
             }
@@ -122,7 +147,8 @@ impl Request {
             Self::AccountChanges(changes) | Self::AccountChangesBy(_, changes) => changes.0.len(),
             Self::Changes(changes) | Self::ChangesBy(_, changes) => changes.len(),
             Self::Decisions(decisions) => decisions.keys.len(),
-            Self::Cancel(_) | Self::IdRuns(_) | Self::Expire => 1,
+            Self::Instructed(it) => it.what.request.items(),
+            Self::Cancel(_) | Self::IdRuns(_) | Self::Expire | Self::Vouched(..) => 1,
             Self::Evidence(_) | Self::Genesis { .. } | Self::Endorsement(_) | Self::Upgrade(..) => {
                 1
             }
@@ -225,4 +251,6 @@ pub enum Reply {
     Forgotten(Seqno),
     /// Nothing was done, for want of a good order in a block of that time.
     OrderRefused(OrderFault, Time),
+    /// [`Self::TurnedBack`] for a signed request, with what its next order must name as `previous`.
+    OrderTurnedBack(TurnedBack, Hash),
 }

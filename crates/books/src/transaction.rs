@@ -87,6 +87,11 @@ pub enum Detail {
     IdRuns {
         runs: Vec<IdRunRoot>,
     },
+    /// The keepers with these keys had worked out the same as the transaction before says.
+    Vouching {
+        #[schema(value_type = Vec<String>)]
+        keepers: Vec<Fingerprint>,
+    },
 }
 
 impl From<RecordedPayment> for Detail {
@@ -287,6 +292,11 @@ impl Transaction {
             }
             Kind::IdRuns => Detail::IdRuns {
                 runs: IdRunRoot::read_all(body)?,
+            },
+            Kind::Vouching => Detail::Vouching {
+                keepers: (crate::orders::signatures_in(body)?.iter())
+                    .map(|it| Fingerprint::of_spki(&it.key))
+                    .collect(),
             },
             Kind::Account => {
                 let record = AccountRecord::read(body)?;

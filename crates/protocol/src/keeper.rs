@@ -44,6 +44,7 @@ requests! {
         FindIds(FindIds) -> IdMatches,
         KeepTimed(KeepTimed) -> (Answer, Reading),
         AgreeToChange(AgreeToChange) -> Awaited,
+        VouchFor(VouchFor) -> Signature,
     }
 }
 
@@ -167,6 +168,10 @@ pub struct SignList(pub KeeperList);
 /// Asks the keeper to sign the policy that its released directory calls for.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct VouchForPolicy(pub kedge_trust::Policy);
+
+/// Asks a keeper to sign this, if it has worked out the same. Only format 5 calls for it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct VouchFor(pub kedge_books::Finding);
 
 /// A replica asks how the keeper stands, to learn whether it could lead.
 #[derive(Debug, Serialize, Deserialize)]

@@ -9,17 +9,7 @@ use kedge_trust::{
 /// Whether a replica signs `next`, when its committed state has the roster `current` and the
 /// replicas `listed`. It must take in only replicas that are listed, and drop only those that are not.
 pub fn may_sign_roster(current: &Roster, next: &Roster, listed: &[RosterEntry]) -> bool {
-    let (before, after) = (current.keys(), next.keys());
-    let is_dropped =
-        |entry: &RosterEntry| before.contains(&entry.key) && !after.contains(&entry.key);
-    next.follows(current)
-        && next.identity == current.identity
-        && !after.is_empty()
-        && next
-            .replicas
-            .iter()
-            .all(|entry| listed.contains(entry) || current.replicas.contains(entry))
-        && !listed.iter().any(is_dropped)
+    current.may_become(next, listed)
 }
 
 /// The replicas that an identity's committed `rosters` once named, and that neither the last of them

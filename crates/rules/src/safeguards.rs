@@ -108,6 +108,8 @@ pub enum Safeguard {
     KeepersCopyOnlyFromKeepers,
     /// It refuses those of the service's own leaves that could do lasting harm.
     OwnLeavesAreJudged,
+    /// It signs no digest of a state, or hash of a run, but one that it has worked out.
+    KeepersSignOnlyTheirOwnDigests,
     /// It waits with a block that is dated far ahead of its clock.
     LeapsWait,
     /// A leader dates no block so.

@@ -53,6 +53,8 @@ pub enum Kind {
     Order = 14,
     /// The hashes of those of an order's items that have no leaf.
     Omitted = 15,
+    /// The keepers' signatures on the evidence, or the hashes of files, just before it.
+    Vouching = 18,
 }
 
 /// Appends a leaf's header to `out`. The body follows it.
@@ -100,6 +102,7 @@ pub fn kind(leaf: &[u8]) -> Option<Kind> {
         13 | 0x8d => Some(Kind::IdRuns),
         14 | 0x8e => Some(Kind::Order),
         15 | 0x8f => Some(Kind::Omitted),
+        18 | 0x92 => Some(Kind::Vouching),
         _ => None,
     }
 }

@@ -27,6 +27,7 @@ mod certificate;
 mod chain;
 mod checkpoint;
 mod code;
+mod derived;
 mod dispatch;
 mod drill_pass;
 mod envelope;
@@ -69,6 +70,7 @@ pub use certificate::{
 pub use chain::Chain;
 pub use checkpoint::Checkpoint;
 pub use code::Code;
+pub use derived::Derived;
 pub use dispatch::Dispatch;
 pub use drill_pass::DrillPass;
 pub use error::{Error, Result};

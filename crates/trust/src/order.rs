@@ -42,6 +42,10 @@ pub enum OrderFault {
     OtherItems,
     #[error("the ledger does not have that order before this transaction")]
     NotRecorded,
+    #[error("the order has been carried out; each attempt at a change needs an order of its own")]
+    Used,
+    #[error("the order would undo a change that came after its `previous`")]
+    Outdated,
 }
 
 impl OrderFault {
@@ -91,7 +95,7 @@ pub struct Order {
     pub root: Hash,
     pub signed: Time,
     pub expires: Time,
-    /// For items with no id: the hash of the newest order of changes that its author had seen.
+    /// For changes: the running hash of the orders of changes that its author had seen.
     pub previous: Option<Hash>,
 }
 

@@ -92,6 +92,19 @@ impl Roster {
             && self.has_majority(&next.signers())
     }
 
+    /// Whether `next` comes right after this, takes in only replicas that are `listed`, and drops only
+    /// those that are not.
+    pub fn may_become(&self, next: &Self, listed: &[RosterEntry]) -> bool {
+        let (before, after) = (self.keys(), next.keys());
+        let is_dropped =
+            |entry: &RosterEntry| before.contains(&entry.key) && !after.contains(&entry.key);
+        next.follows(self)
+            && next.identity == self.identity
+            && !after.is_empty()
+            && (next.replicas.iter()).all(|it| listed.contains(it) || self.replicas.contains(it))
+            && !listed.iter().any(is_dropped)
+    }
+
     /// The replicas' keys.
     pub fn keys(&self) -> BTreeSet<Fingerprint> {
         self.replicas.iter().map(|replica| replica.key).collect()

@@ -34,6 +34,10 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub precondition: Option<Box<String>>,
+    /// With those two, for a signed request: the `previous` of the next attempt's order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub previous: Option<Box<kedge_trust::Hash>>,
     /// For a balance at a time that is still to come, or an untimely order: the time by the service's clocks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]

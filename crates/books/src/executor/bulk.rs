@@ -48,7 +48,7 @@ pub(super) fn replay(books: &mut IndexedState, blocks: &[Block]) -> Result<(), D
         match run {
             [one] if !one.is_plain => {
                 let mut effects = Effects::begin(&books.state, 0);
-                replay::replay(books, one.block, &mut effects)?;
+                replay::replay(books, (one.block, None), &mut effects)?;
             }
             run => replay_plain(books, run)?,
         }

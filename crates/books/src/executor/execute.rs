@@ -1,13 +1,17 @@
 //! The leader's side: from requests to leaves.
 
 mod decide;
+mod instruct;
 mod ordered;
 mod pay;
 mod returns;
 
 use kedge_trust::leaf::Kind;
-use kedge_trust::{Fingerprint, Format, Link, PublicKey, Seqno};
+use kedge_trust::{
+    Epoch, Fingerprint, Format, LedgerId, Link, OrderFault, PublicKey, Seqno, Signature,
+};
 
+pub(super) use self::instruct::redo;
 use super::recent::RecentIds;
 use super::rules::IndexedState;
 use super::{Signer, format};
@@ -16,9 +20,9 @@ use crate::block::{Block, LeafWriter};
 use crate::directory::Change;
 use crate::effects::Effects;
 use crate::intent::{self, Intent};
-use crate::orders::Demands;
+use crate::orders::{Demands, Finding, Unadmitted};
 use crate::record::{AccountRecord, GenesisRecord};
-use crate::request::{Reply, Request};
+use crate::request::{NewAccounts, Reply, Request};
 use crate::stamp::Stamp;
 use crate::wire;
 
@@ -49,51 +53,57 @@ pub(super) fn execute(
         requests.first(),
         Some(Request::Genesis { .. } | Request::Endorsement(_))
     );
-    let identity = signer.key.public();
-    let asked_under = (!is_opening).then_some(&identity);
+    let place = Place {
+        ledger: signer.ledger,
+        epoch: signer.epoch,
+        key: Some(signer.key.public()),
+    };
     let is_payments = |request: &Request| request.paying_bank().is_some();
     for run in requests.chunk_by(|a, b| is_payments(a) && is_payments(b)) {
+        let time = draft.time().unwrap_or_default();
+        let demands = Demands::of(&draft.books.state, signer.ledger, time);
+        let admitted =
+            (demands.as_ref().filter(|_| !is_opening)).map(|it| it.admit_request(&run[0]));
+        if let Some(Err(why)) = admitted {
+            replies.push(match why {
+                Unadmitted::Unsigned => Reply::OrderRefused(OrderFault::Missing, time),
+                Unadmitted::False(why) => Reply::Changes(Err(why.into())),
+            });
+            continue;
+        }
+        let asked_under = |changes| (!is_opening).then(|| place.identity_for(changes));
+        let findings = demands.as_ref().filter(|_| !is_opening);
         match &run[0] {
             Request::Payments(_) | Request::Cancel(_) | Request::Decisions(_) => {
-                let time = draft.time().unwrap_or_default();
-                let demands = Demands::of(&draft.books.state, signer.ledger, time);
                 draft.pay_all(run, demands.as_ref(), &mut replies);
             }
             Request::Expire => replies.push(draft.expire()),
-            Request::IdRuns(roots) => replies.push(match draft.books.require(Format::V4) {
-                Ok(()) => draft.record(Kind::IdRuns, &wire::pack(roots)),
-                refused => Reply::Changes(refused),
-            }),
-            Request::Accounts(accounts) => {
-                draft.books.review_debts();
-                draft.books.fetch_ids(
-                    accounts
-                        .as_slice()
-                        .iter()
-                        .map(|account| account.id.as_str()),
-                );
-                let outcomes = accounts
-                    .as_slice()
-                    .iter()
-                    .map(|account| draft.open(account));
-                replies.push(Reply::Accounts(outcomes.collect()));
-            }
+            Request::Instructed(it) => replies.push(draft.instruct(it, place)),
+            Request::Accounts(accounts) => replies.push(draft.open_all(accounts)),
             Request::AccountChanges(changes) => {
                 replies.push(draft.change_accounts(&changes.0, None))
             }
             Request::AccountChangesBy(asked, changes) => {
                 replies.push(draft.change_accounts(&changes.0, Some(asked)))
             }
-            Request::Changes(changes) => {
-                replies.push(Reply::Changes(draft.change(changes, None, asked_under)))
-            }
+            Request::Changes(changes) => replies.push(Reply::Changes(draft.change(
+                changes,
+                None,
+                asked_under(changes),
+            ))),
             Request::ChangesBy(asked, changes) => replies.push(Reply::Changes(draft.change(
                 changes,
                 Some(asked),
-                asked_under,
+                asked_under(changes),
             ))),
-            Request::Evidence(evidence) => {
-                replies.push(draft.record(Kind::Evidence, &evidence.encode()))
+            Request::Evidence(it) => {
+                replies.push(draft.record_finding((&Finding::Evidence(*it), &[]), findings))
+            }
+            Request::IdRuns(it) => {
+                replies.push(draft.record_finding((&Finding::IdRuns(it.clone()), &[]), findings))
+            }
+            Request::Vouched(it, signatures) => {
+                replies.push(draft.record_finding((it, signatures), findings))
             }
             Request::Genesis { ledger, key } => {
                 let record = GenesisRecord {
@@ -120,6 +130,27 @@ pub(super) fn execute(
     (block, replies)
 }
 
+/// Under whom a block is made.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    pub ledger: LedgerId,
+    pub epoch: Epoch,
+    /// The identity's. Whoever only replays a block does not know it.
+    pub key: Option<PublicKey>,
+}
+
+impl Place {
+    /// The identity for which `changes` must be approved. A replay goes by the one that the approval names,
+    /// which keepers check before they write the block.
+    fn identity_for(&self, changes: &[Change]) -> Fingerprint {
+        match (self.key, changes.first()) {
+            (Some(key), _) => key.fingerprint(),
+            (None, Some(Change::Approved(approval))) => approval.statement.identity,
+            (None, _) => Fingerprint([0; 32]),
+        }
+    }
+}
+
 /// A block in the making.
 struct Draft<'a> {
     books: &'a mut IndexedState,
@@ -129,13 +160,15 @@ struct Draft<'a> {
 }
 
 impl Draft<'_> {
+    fn open_all(&mut self, accounts: &NewAccounts) -> Reply {
+        let accounts = accounts.as_slice();
+        self.books.review_debts();
+        (self.books).fetch_ids(accounts.iter().map(|account| account.id.as_str()));
+        Reply::Accounts(accounts.iter().map(|account| self.open(account)).collect())
+    }
+
     fn open(&mut self, account: &NewAccount) -> AccountOutcome {
-        let record = AccountRecord {
-            id: &account.id,
-            bank: &account.bank,
-            currency: &account.currency,
-            credit_limit: account.credit_limit,
-        };
+        let record = AccountRecord::of(account);
         if self.books.opening_passes_cap(&record) {
             return AccountOutcome::OverCap;
         }
@@ -212,13 +245,11 @@ impl Draft<'_> {
         &mut self,
         changes: &[Change],
         asked: Option<&(Fingerprint, Intent)>,
-        asked_under: Option<&PublicKey>,
+        asked_under: Option<Fingerprint>,
     ) -> Result<(), String> {
         let directory = &self.books.state.directory;
         let by = asked.map(|(key, _)| *key);
-        let authorize = |identity: &PublicKey| {
-            directory.authorize(identity.fingerprint(), changes, by.is_some())
-        };
+        let authorize = |identity| directory.authorize(identity, changes, by.is_some());
         let changes = asked_under.map_or(Ok(changes), authorize)?;
         // A recovery is never refused for its settings: it may have no better ones to choose from.
         if asked_under.is_some() {
@@ -263,6 +294,27 @@ impl Draft<'_> {
             self.record(Kind::Change, &change.encode());
         }
         Ok(())
+    }
+
+    fn record_finding(
+        &mut self,
+        (finding, signatures): (&Finding, &[Signature]),
+        demands: Option<&Demands>,
+    ) -> Reply {
+        let (kind, body) = finding.leaf();
+        let admitted = match demands {
+            Some(demands) => demands.admit_finding((kind, &body), signatures.into()),
+            None if kind == Kind::IdRuns => self.books.require(Format::V4),
+            None => Ok(()),
+        };
+        if admitted.is_err() {
+            return Reply::Changes(admitted);
+        }
+        self.record(kind, &body);
+        if demands.is_some_and(|it| it.vouchers().is_some()) {
+            self.record(Kind::Vouching, &wire::pack(&signatures));
+        }
+        Reply::Recorded
     }
 
     fn upgrade(&mut self, to: Format, links: &[Link]) {

@@ -33,6 +33,7 @@ pub use self::tally::Tally;
 pub use self::view::View;
 pub use format::BORDER;
 
+use self::execute::Place;
 use self::holds::HoldIndex;
 use self::recent::RecentIds;
 use self::rules::IndexedState;
@@ -241,22 +242,17 @@ impl Executor {
         last.map_or(self.changed, |executed| executed.block.last())
     }
 
-    /// Executes `request`, and takes it back.
-    pub fn try_out(&mut self, request: &Request, signer: &Signer) -> crate::Trial {
+    /// Executes `request` at that time, and takes it back.
+    pub fn try_out(&mut self, request: &Request, signer: &Signer, time: Time) -> crate::Trial {
         let mut effects = Effects::begin(&self.books.state, 0);
         let stamp = Stamp {
-            time: self.books.state.time,
+            time,
             secret: Default::default(),
         };
         let requests = std::slice::from_ref(request);
         let books = (&mut self.books, &mut RecentIds::default());
         let (_, replies) = execute::execute(books, requests, (stamp, signer), &mut effects);
-        let trial = crate::Trial {
-            is_refused: matches!(replies[..], [Reply::Changes(Err(_))]),
-            alters: effects.has_change(),
-            unfreezes: (effects.limits.iter())
-                .any(|it| it.before.is_some_and(|before| before.frozen) && !it.after.frozen),
-        };
+        let trial = crate::Trial::of(&replies[0], &effects);
         self.books.undo(effects);
         trial
     }
@@ -303,7 +299,12 @@ impl Executor {
         };
         // The count is unchecked as yet, and every leaf takes two bytes at least.
         let mut effects = self.journal((block.count as usize).min(block.records.len() / 2));
-        let mut settle = || replay::replay(&mut self.books, block, &mut effects);
+        let place = Place {
+            ledger: header.ledger,
+            epoch: header.epoch,
+            key: None,
+        };
+        let mut settle = || replay::replay(&mut self.books, (block, Some(place)), &mut effects);
         let (settled, (hashed, ordered)) = match at_once {
             true => rayon::join(settle, || rayon::join(hash, check)),
             false => (settle(), (hash(), check())),

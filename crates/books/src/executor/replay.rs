@@ -9,6 +9,7 @@ use kedge_trust::leaf::Kind;
 use kedge_trust::{Format, Hash, Seqno, Time};
 
 use super::divergence::Divergence;
+use super::execute::{Place, redo};
 use super::format;
 use super::rules::{IndexedState, Plan, Sent, Turn};
 use super::together::Members;
@@ -18,6 +19,7 @@ use crate::block::Block;
 use crate::cache::stream;
 use crate::directory::BankNumber;
 use crate::effects::Effects;
+use crate::orders;
 use crate::outcome::{Outcome, Reason};
 use crate::payment::Group;
 use crate::record::{
@@ -30,14 +32,18 @@ use crate::transaction::Transaction;
 use crate::wire::Malformed;
 
 /// Executes the next block, leaving the tree to the caller. After an error, `effects` hold what
-/// must be undone.
+/// must be undone. With a `place` it also judges what operators asked for, which a sealed segment needs no more.
 pub(super) fn replay(
     books: &mut IndexedState,
-    block: &Block,
+    (block, place): (&Block, Option<Place>),
     effects: &mut Effects,
 ) -> Result<(), Divergence> {
     format::follow(&mut books.state, block)?;
-    Prepared::new(books, block, books.state.account_count())?.take_steps(books, effects)
+    Prepared::new(books, block, books.state.account_count())?.take_steps(
+        books,
+        (block, place),
+        effects,
+    )
 }
 
 pub(super) fn expect_first(block: &Block, next: Seqno) -> Result<(), Divergence> {
@@ -64,6 +70,8 @@ pub(super) enum ReplayStep<'a> {
     Account(AccountRecord<'a>),
     AccountChange(RecordedAccountChange),
     Changes(Vec<ChangeRecord>),
+    /// The leaf that follows the order of changes with that hash.
+    Instructed(Hash),
     /// One of the service's own records, which change nothing but the tree.
     Record,
 }
@@ -161,14 +169,19 @@ impl<'a> Prepared<'a> {
             ) if books.state.format < Format::V4 => {
                 return Err(Malformed("a leaf is of a later format than the ledger"));
             }
-            (Kind::Order | Kind::Omitted, _) if books.state.directory.signing.is_none() => {
+            (Kind::Order | Kind::Omitted | Kind::Vouching, _)
+                if books.state.directory.signing.is_none() =>
+            {
                 return Err(Malformed("a leaf is of a later format than the ledger"));
             }
             (kind @ (Kind::Payment | Kind::ExtendedPayment), body) => {
                 return self.read_payment(books, seqno, PaymentRecord::read(kind, body)?);
             }
             _ if self.request.is_some() => return Err(Malformed("a request is interrupted")),
-            (Kind::Order | Kind::Omitted, _) => self.steps.push(ReplayStep::Record),
+            (Kind::Order | Kind::Omitted, _) => {
+                let step = orders::instructed_by(leaf).map(ReplayStep::Instructed);
+                self.steps.push(step.unwrap_or(ReplayStep::Record));
+            }
             (Kind::Cancellation, body) => self.steps.push(ReplayStep::Request {
                 origin: RequestOrigin::of_bank(BankId::read(body)?.bank),
                 digest: Hash::default(),
@@ -203,7 +216,12 @@ impl<'a> Prepared<'a> {
                 return Err(Malformed("an upgrade shares its block"));
             }
             (
-                Kind::Evidence | Kind::Endorsement | Kind::Genesis | Kind::Upgrade | Kind::IdRuns,
+                Kind::Evidence
+                | Kind::Endorsement
+                | Kind::Genesis
+                | Kind::Upgrade
+                | Kind::IdRuns
+                | Kind::Vouching,
                 _,
             ) => {
                 Transaction::decode(leaf)?;
@@ -279,9 +297,13 @@ impl<'a> Prepared<'a> {
     fn take_steps(
         mut self,
         books: &mut IndexedState,
+        (block, place): (&Block, Option<Place>),
         effects: &mut Effects,
     ) -> Result<(), Divergence> {
         let (mut seqno, mut payment) = (self.first, 0);
+        // With one operator's key as well, an intruder could open an account with any credit.
+        let checks_caps = place.is_some() && books.state.directory.operators_must_sign();
+        let mut has_reviewed_debts = false;
         let steps = std::mem::take(&mut self.steps);
         books.fetch_ids(steps.iter().filter_map(|step| match step {
             ReplayStep::Account(account) => Some(account.id),
@@ -307,7 +329,7 @@ impl<'a> Prepared<'a> {
                         outcomes,
                     };
                     books.finish_request(bank, channel, effects);
-                    payment += count;
+                    (payment, has_reviewed_debts) = (payment + count, false);
                     count.max(1) as u64
                 }
                 &ReplayStep::Ending(held_at, outcome, body) => {
@@ -323,15 +345,30 @@ impl<'a> Prepared<'a> {
                     books.end_hold(hold, outcome, effects);
                     1
                 }
-                ReplayStep::Account(account) => match books.open(account, effects) {
-                    AccountOutcome::Opened => 1,
-                    other => {
-                        return Err(Divergence::at(
-                            seqno,
-                            format!("the account cannot be opened: {other:?}"),
-                        ));
+                ReplayStep::Account(account) => {
+                    if checks_caps && !std::mem::replace(&mut has_reviewed_debts, true) {
+                        books.review_debts();
                     }
-                },
+                    let outcome = match checks_caps && books.opening_passes_cap(account) {
+                        true => AccountOutcome::OverCap,
+                        false => books.open(account, effects),
+                    };
+                    if outcome != AccountOutcome::Opened {
+                        let why = format!("the account cannot be opened: {outcome:?}");
+                        return Err(Divergence::at(seqno, why));
+                    }
+                    1
+                }
+                ReplayStep::Instructed(order) => {
+                    if let Some(place) = place {
+                        let first = Seqno(seqno.0 - 1);
+                        let redone = orders::instructed_at(block, first)
+                            .and_then(|it| redo(books, (block, first), (&it, place), effects));
+                        return redone.map_err(|why| Divergence::at(first, why));
+                    }
+                    books.note_order(order, books.state.directory.newest_version(), effects);
+                    1
+                }
                 ReplayStep::AccountChange(record) => {
                     let allowed = books.require(Format::V2);
                     allowed.map_err(|refusal| Divergence::at(seqno, refusal))?;

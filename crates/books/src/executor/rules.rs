@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use kedge_trust::{Fingerprint, Format};
+use kedge_trust::{Fingerprint, Format, Hash};
 use rayon::prelude::*;
 
 use super::credit::Credit;
@@ -18,7 +18,7 @@ use crate::batch::Order;
 use crate::cache::GROUP;
 use crate::directory::{BankNumber, Change, Directory, Principal};
 use crate::effects::{BalanceChange, ChannelChange, Effects, LimitChange};
-use crate::intent::Versions;
+use crate::intent::{Version, Versions};
 use crate::limits::MAX_CHANNELS;
 use crate::outcome::{Outcome, Reason};
 use crate::record::{AccountRecord, ChangeRecord, RecordedAccountChange};
@@ -383,6 +383,12 @@ impl IndexedState {
             effects.directory = Some(self.state.directory.clone());
         }
         Ok(made)
+    }
+
+    /// Takes up an order of changes. `before` was the newest version until then.
+    pub fn note_order(&mut self, order: &Hash, before: Version, effects: &mut Effects) {
+        Arc::make_mut(&mut self.state.directory).note_order(order, before);
+        effects.directory = Some(self.state.directory.clone());
     }
 
     pub fn undo(&mut self, effects: Effects) {

@@ -20,6 +20,7 @@ use super::{Executor, format};
 use crate::block::Block;
 use crate::cache::{GROUP, stream};
 use crate::effects::Effects;
+use crate::orders;
 use crate::outcome::Outcome;
 use crate::record::{
     self, AccountRecord, ChangeRecord, EmptyRequestRecord, PaymentRecord, RecordedAccountChange,
@@ -160,7 +161,8 @@ impl Tally {
                 (Kind::EmptyRequest, body) => {
                     EmptyRequestRecord::read(body).map(|it| (it.origin, Some(it.digest)))?
                 }
-                (Kind::Cancellation | Kind::Order | Kind::Omitted, _) => continue,
+                (Kind::Cancellation | Kind::Order, _) => continue,
+                (Kind::Omitted, _) if orders::instructed_by(leaf).is_none() => continue,
                 _ => {
                     counted.others.put_medium(leaf);
                     continue;
@@ -287,6 +289,10 @@ fn take_records(
                     None,
                     effects,
                 );
+            }
+            (Kind::Omitted, _) => {
+                let order = orders::instructed_by(leaf).ok_or(MISFIT)?;
+                books.note_order(&order, books.state.directory.newest_version(), effects);
             }
             (Kind::Change, body) => {
                 let record = ChangeRecord::read(body)?;

@@ -19,11 +19,13 @@ pub(super) enum Item<'a> {
     Cancellation(BankId<'a>),
     /// The decider, the hold, and whether it is confirmed.
     Decision(&'a [u8], BankId<'a>, bool),
+    /// The body of its leaf.
+    Account(&'a [u8]),
 }
 
 impl<'a> Item<'a> {
     /// Those that a leaf stands for: its own, and the turn of a request that it ends, whose digest is
-    /// still masked. An expiry, or a leaf that is no bank's, has neither.
+    /// still masked. An expiry, a change or one of the service's own leaves has neither.
     pub fn in_leaf(leaf: &'a [u8]) -> Result<[Option<Self>; 2], Malformed> {
         Self::in_body(record::open(leaf)?)
     }
@@ -49,16 +51,18 @@ impl<'a> Item<'a> {
                 let decision = Self::Decision(banks.decider, name, it.outcome == Outcome::Settled);
                 [(it.outcome != Outcome::Expired).then_some(decision), None]
             }
+            Kind::Account => [Some(Self::Account(body)), None],
             _ => [None, None],
         })
     }
 
-    /// The bank that must have asked for it.
-    pub fn bank(&self) -> &'a [u8] {
+    /// The bank that must have asked for it. `None` if an operator must.
+    pub fn bank(&self) -> Option<&'a [u8]> {
         match self {
-            Self::Payment(origin, _) | Self::Turn(origin, _) => origin.bank,
-            Self::Cancellation(name) => name.bank,
-            Self::Decision(decider, ..) => decider,
+            Self::Payment(origin, _) | Self::Turn(origin, _) => Some(origin.bank),
+            Self::Cancellation(name) => Some(name.bank),
+            Self::Decision(decider, ..) => Some(decider),
+            Self::Account(_) => None,
         }
     }
 
@@ -89,6 +93,10 @@ impl<'a> Item<'a> {
                 name.put(out);
                 out.push((*confirms).into());
             }
+            Self::Account(body) => {
+                out.push(5);
+                out.extend_from_slice(body);
+            }
         }
     }
 
@@ -98,7 +106,7 @@ impl<'a> Item<'a> {
     }
 }
 
-/// The item that a whole leaf stands for, if it is a payment, a cancellation or a decision.
+/// The item that a whole leaf stands for, if it is a payment, a cancellation, a decision or an account.
 pub fn item_of(leaf: &[u8]) -> Option<Vec<u8>> {
     let ((kind, body, _), mut out) = (record::open_leaf(leaf).ok()?, Vec::new());
     Item::in_body((kind, body)).ok()?[0]?.put(&mut out);

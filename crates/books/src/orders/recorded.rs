@@ -6,8 +6,11 @@ use kedge_trust::{Authorship, Hash, OrderFault, OrderRecord, Seed, Seqno};
 use rayon::prelude::*;
 
 use super::Demands;
+use super::instruction::{Instructed, Instruction, instructed_by};
 use super::items::Item;
 use crate::block::Block;
+use crate::directory::Principal;
+use crate::record::ChangeRecord;
 use crate::stamp::Stamp;
 use crate::wire::{Malformed, Reader};
 
@@ -61,6 +64,8 @@ struct Recorded<'a> {
     /// Those that stand, each with its leaf's seqno.
     items: Vec<(Seqno, Item<'a>)>,
     omitted: Vec<CompactRange>,
+    /// If it is one of changes, which has neither of those.
+    instruction: Option<Instruction>,
 }
 
 impl<'a> Recorded<'a> {
@@ -77,10 +82,14 @@ impl<'a> Recorded<'a> {
             .filter(|it| !it.is_empty());
         let own = own.ok_or(Malformed("an order's leaves are not in its block"))?;
         let (mut items, mut omitted) = (Vec::with_capacity(own.len() + 1), Vec::new());
+        let instruction = instructed_by(own[0])
+            .map(|_| Instruction::read(own))
+            .transpose()?;
+        let own = own.iter().filter(|_| instruction.is_none());
         for (seqno, leaf) in (seqno.0 + 1..).map(Seqno).zip(own) {
             let found = Item::in_leaf(leaf)?;
             if found.iter().all(Option::is_none) {
-                return Err(Malformed("one of an order's leaves is no bank's request"));
+                return Err(Malformed("one of an order's leaves stands for no item"));
             }
             items.extend(found.into_iter().flatten().map(|item| match item {
                 Item::Turn(origin, digest) => {
@@ -102,7 +111,12 @@ impl<'a> Recorded<'a> {
             record,
             items,
             omitted,
+            instruction,
         })
+    }
+
+    fn instructed(&self) -> Option<Result<Instructed, OrderFault>> {
+        Some((self.instruction.clone()?).signed(self.record.signed.clone(), self.seed))
     }
 
     /// The index and the hash of each item that stands, if they and the omitted ones make the signed tree.
@@ -125,14 +139,23 @@ impl<'a> Recorded<'a> {
     /// An intruder books one leg of a swap, and says that the other was a repeat.
     fn check(&self, demands: &Demands) -> Result<(), String> {
         let signed = &self.record.signed;
+        if let Some(it) = self.instructed() {
+            // What its leaves must be is seen by executing it.
+            let admitted = it.and_then(|it| {
+                demands
+                    .takes(&it)
+                    .and(demands.admit(&signed.order, &it.author()))
+            });
+            return admitted.map(drop).map_err(|fault| fault.to_string());
+        }
         let author = signed.author().map_err(|fault| fault.to_string())?;
-        let bank = (demands.admit(&signed.order, &author)).map_err(|fault| fault.to_string())?;
+        let role = (demands.admit(&signed.order, &author)).map_err(|fault| fault.to_string())?;
+        let bank = match &role {
+            Principal::Bank(bank) => Some(bank.as_bytes()),
+            _ => None,
+        };
         let is_only_a_turn = matches!(self.items[..], [(_, Item::Turn(..))]);
-        if self
-            .items
-            .iter()
-            .any(|(_, it)| it.bank() != bank.as_bytes())
-        {
+        if self.items.iter().any(|(_, it)| it.bank() != bank) {
             Err(OrderFault::OtherAuthor.to_string())
         } else if signed.order.is_atomic && !self.omitted.is_empty() && !is_only_a_turn {
             Err("part of an atomic order is left out".into())
@@ -143,16 +166,17 @@ impl<'a> Recorded<'a> {
     }
 }
 
-/// The block's orders. It calls `on_other` with each order's leaf, and each leaf that belongs to no order.
+/// The block's orders. It calls `on_other` with each order's leaf and each leaf that belongs to no order,
+/// and with the leaf after that.
 fn orders_in<'a>(
     block: &'a Block,
-    mut on_other: impl FnMut(&'a [u8]) -> Result<(), String>,
+    mut on_other: impl FnMut(&'a [u8], Option<&'a [u8]>) -> Result<(), String>,
 ) -> Result<Vec<Recorded<'a>>, (Seqno, String)> {
     let (records, mut orders) = (Vec::from_iter(block.records()), Vec::new());
     let mut later = &records[..];
     while let Some(&leaf) = later.split_off_first() {
         let seqno = Seqno(block.first.0 + (records.len() - later.len() - 1) as u64);
-        on_other(leaf).map_err(|why| (seqno, why))?;
+        on_other(leaf, later.first().copied()).map_err(|why| (seqno, why))?;
         if leaf::kind(leaf) == Some(Kind::Order) {
             let order = Recorded::read((seqno, leaf::body(leaf)), &mut later, block.stamp);
             orders.push(order.map_err(|why| (seqno, why.to_string()))?);
@@ -161,27 +185,54 @@ fn orders_in<'a>(
     Ok(orders)
 }
 
-/// Says where a block has a bank's leaf that its bank did not sign and had to, or a false order.
+/// The order of changes whose leaf is at `seqno`, if its signature verifies.
+pub(crate) fn instructed_at(block: &Block, seqno: Seqno) -> Result<Instructed, String> {
+    let orders = orders_in(block, |_, _| Ok(())).map_err(|(_, why)| why)?;
+    let found = (orders.iter().find(|it| it.seqno == seqno)).and_then(Recorded::instructed);
+    (found.ok_or("a request for changes follows no order")?).map_err(|fault| fault.to_string())
+}
+
+/// Says where a block has a leaf that its author did not sign and had to, or a false order.
 pub(crate) fn check(block: &Block, demands: &Demands) -> Result<(), (Seqno, String)> {
-    let mut has_changed = false;
-    let orders = orders_in(block, |leaf| {
+    // Keepers take an opening only from a recovery, and judge its changes and its evidence there.
+    let first = block.records().next().and_then(leaf::kind);
+    let is_opening = matches!(first, Some(Kind::Genesis | Kind::Endorsement));
+    let (mut changes, mut last) = (Vec::new(), None);
+    let orders = orders_in(block, |leaf, next| {
         let (kind, items) = (leaf::kind(leaf), Item::in_leaf(leaf));
-        let item = items
-            .map_err(|why| why.to_string())?
-            .into_iter()
-            .flatten()
-            .next();
+        let [own, turn] = items.map_err(|why| why.to_string())?;
+        let (bank, before) = (
+            own.or(turn).and_then(|it| it.bank()),
+            std::mem::replace(&mut last, kind),
+        );
         // The demands are those before the block, and a revoked key must sign nothing after its revocation.
-        if has_changed && (item.is_some() || kind == Some(Kind::Order)) {
+        if !changes.is_empty() && (bank.is_some() || kind == Some(Kind::Order)) {
             return Err("a bank's request follows a change of the directory in its block".into());
         }
-        has_changed |= kind == Some(Kind::Change);
-        match item {
-            Some(item) => (demands.admit_unsigned(item.bank())).map_err(|it| it.to_string()),
-            None if kind == Some(Kind::Omitted) => Err("items of no order are left out".into()),
-            None => Ok(()),
+        let unsigned = |fault: OrderFault| fault.to_string();
+        match (bank, kind) {
+            (Some(bank), _) => demands.admit_unsigned(bank).map_err(unsigned),
+            (_, Some(Kind::Account | Kind::AccountChange)) => {
+                demands.admit_unsigned_operator().map_err(unsigned)
+            }
+            (_, Some(Kind::Change)) => {
+                let read = ChangeRecord::read(leaf::body(leaf));
+                read.map(|it| changes.push(it))
+                    .map_err(|why| why.to_string())
+            }
+            (_, Some(kind @ (Kind::Evidence | Kind::IdRuns))) if !is_opening => {
+                demands.admit_recorded_finding((kind, leaf::body(leaf)), next)
+            }
+            (_, Some(Kind::Vouching)) if !matches!(before, Some(Kind::Evidence | Kind::IdRuns)) => {
+                Err("the keepers' signatures follow nothing that they sign".into())
+            }
+            (_, Some(Kind::Omitted)) => Err("items of no order are left out".into()),
+            _ => Ok(()),
         }
     })?;
+    let asked =
+        (changes.iter().filter(|it| !is_opening || it.by.is_some())).map(|it| (&it.change, it.by));
+    (demands.admit_unsigned_changes(asked)).map_err(|why| (block.first, why.to_string()))?;
     let fault = |it: &Recorded<'_>| it.check(demands).err().map(|why| (it.seqno, why));
     let first = match block.is_laborious() {
         true => orders.par_iter().find_map_first(fault),
@@ -198,7 +249,7 @@ impl Block {
         seqno: Seqno,
         path_of: impl FnOnce(Seqno) -> Option<Vec<Hash>>,
     ) -> Option<Authorship> {
-        let orders = orders_in(self, |_| Ok(())).ok()?;
+        let orders = orders_in(self, |_, _| Ok(())).ok()?;
         let order = orders.iter().rfind(|it| it.seqno < seqno)?;
         let is_it =
             |(at, item): &(Seqno, Item<'_>)| *at == seqno && !matches!(item, Item::Turn(..));

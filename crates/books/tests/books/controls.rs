@@ -88,7 +88,7 @@ fn the_running_totals_judge_as_a_plain_sum_through_trials_and_rollbacks() {
                 }
             };
             if let Request::AccountChanges(_) = request {
-                leader.executor.try_out(&request, &signer());
+                leader.executor.try_out(&request, &signer(), leader.time);
             }
             let (_, replies) = leader.execute(&[request]);
             assert_eq!(is_over(&replies[0]), is_due, "seed {seed}, step {step}");

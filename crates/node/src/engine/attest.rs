@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kedge_books::Request;
+use kedge_books::Finding;
 use kedge_protocol::{OwnEvidence, Request as _};
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
@@ -54,7 +54,7 @@ pub async fn run(engine: Arc<Engine>) {
 
 async fn attest(engine: &Engine, own: Evidence) {
     match agreed(engine, own).await {
-        Some(agreed) if agreed == own => drop(engine.sequence(Request::Evidence(own)).await),
+        Some(agreed) if agreed == own => drop(engine.record_finding(Finding::Evidence(own)).await),
         Some(_) => engine.core.end(Ending::Diverged(format!(
             "a majority computed other digests than this replica at seqno {}",
             own.seqno

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::{Reply, Request};
+use kedge_books::{Finding, Reply, Request};
 use kedge_ids::Ids;
 use kedge_protocol::{Acknowledgement, Refusal};
 use kedge_trust::Seqno;
@@ -82,12 +82,17 @@ async fn record_roots(engine: &Engine) {
             .unvouched(recorded.max(applied))
             .await;
         roots.truncate(ROOTS_AT_ONCE);
-        match engine.sequence(Request::IdRuns(roots)).await {
-            Ok(Acknowledgement {
-                checkpoint: Some(end),
-                ..
-            }) => recorded = end.seqno,
-            _ => sleep(RETRY).await,
+        // Keepers sign only runs that they have, and they may have merged some of these already.
+        let at_once = engine.vouchers().map_or(ROOTS_AT_ONCE, |_| 1);
+        let mut is_stuck = false;
+        for roots in roots.chunks(at_once) {
+            match engine.record_finding(Finding::IdRuns(roots.into())).await {
+                Some(end) => recorded = end,
+                None => is_stuck = true,
+            }
+        }
+        if is_stuck {
+            sleep(RETRY).await;
         }
     }
 }

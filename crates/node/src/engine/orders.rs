@@ -4,7 +4,7 @@
 //! before it judges the block.
 
 use futures::future::join_all;
-use kedge_books::Reply;
+use kedge_books::{Instruction, Reply, Request};
 use kedge_protocol::{Acknowledgement, Refusal, Removals, Submission};
 use kedge_tasks::offload;
 use kedge_trust::{OrderFault, Time};
@@ -64,11 +64,15 @@ fn is_slow(asked: &Submission) -> bool {
 }
 
 fn open(mut asked: Submission) -> Opened {
-    let is_a_banks = asked.request.paying_bank().is_some();
-    let Some(offered) = asked.order.take().filter(|_| is_a_banks) else {
+    let Some(offered) = asked.order.take() else {
         return (asked, None);
     };
-    match (offered.read()).and_then(|(order, seed)| asked.request.clone().signed(order, seed)) {
+    let (request, is_forced) = (asked.request.clone(), asked.removals == Removals::Forced);
+    let signed = |(order, seed)| match Instruction::new(request.clone(), is_forced) {
+        Some(it) => Ok(Request::Instructed(it.signed(order, seed)?.into())),
+        None => request.signed(order, seed),
+    };
+    match offered.read().and_then(signed) {
         Ok(request) => (Submission { request, ..asked }, None),
         Err(fault) => (asked, Some(fault)),
     }

@@ -54,6 +54,7 @@ impl Engine {
     ///
     /// With `recover_after`, a plan outlasts whatever the service does by itself. Otherwise a spare in
     /// the wrong hands stalls each opening into a second roll call, and outruns the operators for ever.
+    /// An intruder on the leader could do so too, so the same goes where operators must sign.
     async fn move_version(&self) {
         loop {
             if self.core.clearance() == Clearance::Cleared {
@@ -61,6 +62,7 @@ impl Engine {
                 let directory = self.core.directory.load_full();
                 if !directory.follows_approved()
                     || directory.recover_after().is_some()
+                    || directory.operators_must_sign()
                     || self.submit(self.core.host.setup.key, request).await.is_ok()
                 {
                     return;

@@ -33,7 +33,7 @@ impl Engine {
             (release.newest_directory().filter(|_| leads)).ok_or_else(Refusal::no_leader)
         };
         let mut listed = newest()?;
-        while let Request::Changes(changes) = &request {
+        while let Request::Changes(changes) = request.plain() {
             if let Err(why) = self.check_removals(&listed, changes).await {
                 let tip = self.log_summary().last.ok_or_else(Refusal::no_leader)?;
                 self.confirm_refusal(&why, tip).await?;

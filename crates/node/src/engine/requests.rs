@@ -119,9 +119,14 @@ impl Engine {
         if request.has_ids() {
             return Box::pin(self.propose_with_ids(sender, request)).await;
         }
-        let is_change = matches!(request, Request::Changes(_));
+        let is_change = matches!(request.plain(), Request::Changes(_));
         let acknowledgement = self.apply(sender, request).await?;
-        if is_change && !matches!(acknowledgement.reply, Reply::TurnedBack(_)) {
+        if is_change
+            && !matches!(
+                acknowledgement.reply,
+                Reply::TurnedBack(_) | Reply::OrderTurnedBack(..)
+            )
+        {
             // Boxed, like all that a payment does not do: each would allocate and copy room for it.
             Box::pin(self.publish_change(acknowledgement.checkpoint.map(|it| it.seqno))).await?;
         }

@@ -126,8 +126,9 @@ impl Batch {
 
     /// If the last request is a caller's change, makes it ready or answers it. `tip` ends the log.
     fn judge_change(&mut self, leader: (&mut Machine, &Signer), tip: EntryId, time: Time) {
-        let is_change =
-            |it: &mut Request| matches!(it, Request::Changes(_) | Request::AccountChanges(_));
+        let is_change = |it: &mut Request| {
+            matches!(it.plain(), Request::Changes(_) | Request::AccountChanges(_))
+        };
         let Some(sender) = self.sender else { return };
         let Some(request) = self.requests.pop_if(is_change) else {
             return;

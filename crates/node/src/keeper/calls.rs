@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use kedge_protocol::keeper::{
     AgreeToChange, AskEntries, AskLineage, AwaitSilence, FindIds, Greet, HasHistory, Introduce,
-    Keep, KeepTimed, KeeperCall, Plea, Probe, VouchForPolicy,
+    Keep, KeepTimed, KeeperCall, Plea, Probe, VouchFor, VouchForPolicy,
 };
 use kedge_protocol::{
     AskHoldings, Call, FetchEntries, Reading, Refusal, ReplicaCall, Reply, Request,
@@ -117,6 +117,10 @@ impl Keeper {
             KeeperCall::VouchForPolicy(VouchForPolicy(policy)) => {
                 let held = self.held_for_replica(&identity, &caller)?;
                 VouchForPolicy::reply(self.sign_policy(&held, &policy))
+            }
+            KeeperCall::VouchFor(VouchFor(finding)) => {
+                let held = self.held_for_replica(&identity, &caller)?;
+                VouchFor::reply(self.vouch_for(&held, &finding))
             }
             KeeperCall::Probe(Probe) => {
                 let (answer, _) = self.answer_for(&self.held_for_replica(&identity, &caller)?)?;

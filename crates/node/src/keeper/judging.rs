@@ -5,14 +5,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kedge_books::Finding;
 use kedge_local::{AppendOnly, OpenLedger, Owner, end_of};
 use kedge_protocol::Refusal;
 use kedge_rules::keepers::verdict::{LONGEST_LEAP, check_derived, held_by_a_majority, latest_time};
 use kedge_rules::keepers::{Disk, End};
-use kedge_rules::safeguards::Safeguard::KeepersJudgeAgainAfterACrash;
+use kedge_rules::safeguards::Safeguard::{
+    KeepersJudgeAgainAfterACrash, KeepersSignOnlyTheirOwnDigests,
+};
 use kedge_store::{Entry, Index};
 use kedge_tasks::offload;
-use kedge_trust::{Code, Time};
+use kedge_trust::{Code, Evidence, Seqno, Signature, Time};
 use tokio::time::Instant;
 
 use super::fellows::Round;
@@ -71,15 +74,25 @@ impl Keeper {
 
     /// Refuses the leader's entries if they contradict what this keeper has worked out.
     pub(super) fn check_derived(&self, held: &Held, entries: &[Entry]) -> Result<(), Refusal> {
-        let ledger = &held.log.ledger;
-        let evidence = |seqno| {
-            let sealed = ledger.seal_progress.borrow();
-            let own = sealed.unattested.iter().copied();
-            (own.chain(sealed.snapshot.map(|(it, _)| it))).find(|it| it.seqno == seqno)
-        };
+        let (ledger, evidence) = (&held.log.ledger, |seqno| held.own_evidence(seqno));
         let mut blocks = entries.iter().filter_map(Entry::block);
         let checked = blocks.try_for_each(|it| check_derived(it, evidence, || ledger.ids.roots()));
         checked.map_err(|why| Refusal::new(Code::BadRequest, why))
+    }
+
+    /// Signs `finding` if this keeper has worked out the same.
+    pub(super) fn vouch_for(&self, held: &Held, finding: &Finding) -> Result<Signature, Refusal> {
+        let (ledger, setup) = (&held.log.ledger, &self.host.setup);
+        let is_own = match finding {
+            Finding::Evidence(said) => held.own_evidence(said.seqno) == Some(*said),
+            Finding::IdRuns(said) => {
+                let own = ledger.ids.roots();
+                said.iter().all(|it| own.contains(it))
+            }
+        };
+        (is_own || !KeepersSignOnlyTheirOwnDigests.is_kept())
+            .then(|| setup.own_key.sign(&finding.statement(ledger.identity)))
+            .ok_or_else(|| Refusal::catching_up(format!("{} has not worked that out", setup.name)))
     }
 
     /// The latest time that it takes from a leader.
@@ -163,6 +176,13 @@ impl Life {
 }
 
 impl Held {
+    /// What this keeper has computed for the cut at `seqno`, if it still has that.
+    fn own_evidence(&self, seqno: Seqno) -> Option<Evidence> {
+        let sealed = self.log.ledger.seal_progress.borrow();
+        let own = sealed.unattested.iter().copied();
+        (own.chain(sealed.snapshot.map(|(it, _)| it))).find(|it| it.seqno == seqno)
+    }
+
     /// The alarm of a keeper whose look-ups fail.
     pub(super) fn blindness(&self) -> Option<String> {
         let reach = self.log.reach.borrow();

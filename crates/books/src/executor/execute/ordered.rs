@@ -1,9 +1,10 @@
-//! Puts a bank's order around the leaves of its request.
+//! Puts an order around the leaves of its request.
 
 use kedge_trust::leaf::Kind;
 use kedge_trust::{Hash, OrderRecord};
 
 use super::Draft;
+use crate::account::AccountOutcome;
 use crate::directory::BankNumber;
 use crate::id_check::Fate;
 use crate::orders::{self, Checked, Demands};
@@ -32,7 +33,11 @@ impl Draft<'_> {
     }
 
     /// A request that leaves no leaf, as a repeat does, leaves no order.
-    fn record_order(&mut self, order: &Checked, work: impl FnOnce(&mut Self) -> Reply) -> Reply {
+    pub(super) fn record_order(
+        &mut self,
+        order: &Checked,
+        work: impl FnOnce(&mut Self) -> Reply,
+    ) -> Reply {
         let (place, seqno) = (self.leaves.place(), self.leaves.next());
         let stamp = self.leaves.stamp.expect("a format with orders has stamps");
         let record = OrderRecord {
@@ -49,15 +54,13 @@ impl Draft<'_> {
         }
         self.leaves.body_at(place)[..2].copy_from_slice(&leaves.to_le_bytes());
         self.effects.has_records = true;
-        if let Reply::Fates(fates) = &reply {
-            let is_left_out = |item| {
-                fates
-                    .get(item)
-                    .is_some_and(|it| !matches!(it, Fate::New(_)))
-            };
-            for body in orders::omissions(&order.hashes, is_left_out) {
-                self.record(Kind::Omitted, &body);
-            }
+        let is_left_out = |item: usize| match &reply {
+            Reply::Fates(fates) => (fates.get(item)).is_some_and(|it| !matches!(it, Fate::New(_))),
+            Reply::Accounts(outcomes) => outcomes[item] != AccountOutcome::Opened,
+            _ => false,
+        };
+        for body in orders::omissions(&order.hashes, is_left_out) {
+            self.record(Kind::Omitted, &body);
         }
         reply
     }

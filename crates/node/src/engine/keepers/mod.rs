@@ -14,15 +14,15 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kedge_books::{Directory, Member};
+use kedge_books::{Directory, Finding, Member, Reply};
 use kedge_local::changes_in;
 use kedge_protocol::Request;
-use kedge_protocol::keeper::{KeeperCall, Probe, Pulse};
+use kedge_protocol::keeper::{KeeperCall, Probe, Pulse, VouchFor};
 use kedge_rules::keepers::ids;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{EntryId, ReplicaId};
 use kedge_tasks::gather;
-use kedge_trust::{KeeperList, Signature, Term};
+use kedge_trust::{KeeperList, Seqno, Signature, Term};
 use kedge_wire::{KeepersHeard, Status};
 use openraft::async_runtime::watch::WatchReceiver;
 use tokio::time::{Instant, timeout};
@@ -156,6 +156,24 @@ impl Engine {
         let asked = Vec::from_iter(current.keepers.iter().map(Member::from).map(ask));
         let got = gather(asked, is_enough, Duration::ZERO).await.answers;
         is_enough(&got).then(|| got.into_values().collect())
+    }
+
+    /// The keepers who must sign what this replica has worked out, if any must.
+    pub(super) fn vouchers(&self) -> Option<KeeperList> {
+        let directory = self.core.directory.load();
+        let is_needed = directory.operators_must_sign() && !self.core.chain.is_drill();
+        is_needed.then(|| directory.keeper_list(&self.core.identity).cloned())?
+    }
+
+    /// Gives the end of the block that records it.
+    pub(super) async fn record_finding(&self, finding: Finding) -> Option<Seqno> {
+        let signatures = match self.vouchers() {
+            Some(list) => self.ask_keepers(&list, VouchFor(finding.clone())).await?,
+            None => Vec::new(),
+        };
+        let request = kedge_books::Request::Vouched(finding, signatures);
+        let done = self.sequence(request).await.ok()?;
+        (done.reply == Reply::Recorded).then_some(done.checkpoint?.seqno)
     }
 
     /// Adds a leader's alarms about its keepers to an otherwise finished `status`.

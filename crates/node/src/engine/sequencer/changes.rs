@@ -1,11 +1,9 @@
 //! Judges an operator's request at the end of the log, and adds what the ledger is to record with it.
 
-use std::collections::BTreeSet;
-
-use kedge_books::{Change, Directory, Intent, Precondition, Present, Reply, Request, Signer};
+use kedge_books::{Intent, Precondition, Present, Reply, Request, Signer};
 use kedge_local::machine::Machine;
 use kedge_protocol::Removals;
-use kedge_trust::{Epoch, Fingerprint, Term, Time};
+use kedge_trust::{Fingerprint, Term, Time};
 
 use crate::engine::members;
 
@@ -38,81 +36,31 @@ impl Sender {
             now,
             changed: machine.executor.last_change(),
         };
-        let changes = match &request {
-            Request::Changes(changes) => &changes[..],
-            _ => &[],
-        };
-        if let Some(why) = members::objection(&directory, changes) {
+        if let Some(why) = members::objection(&directory, request.changes()) {
             return Err(Reply::Changes(Err(why)));
         }
+        // The executor demands the rest of a signed request, since whoever judges its block must too.
+        if let Request::Instructed(it) = &request
+            && directory.takes_orders()
+        {
+            let trial = machine.executor.try_out(&request, signer, time);
+            (present.check((it.author(), request.plain()), self.precondition, trial))
+                .map_err(|why| Reply::OrderTurnedBack(why, directory.orders_so_far()))?;
+            return Ok(request);
+        }
+        let (request, refused) = (request.plain(), |why| Reply::Changes(Err(why)));
         let is_forced = self.removals == Removals::Forced && request.removes_a_log_holder();
-        let is_forced = (directory.allow_force(changes, is_forced, format))
-            .map_err(|why| Reply::Changes(Err(why)))?;
-        let objection = |change| untimely(change, &directory, signer.epoch);
-        if let Some(why) = changes.iter().find_map(objection) {
-            return Err(Reply::Changes(Err(why)));
-        }
+        let intent = directory.intent_of((request, is_forced), (format, signer.epoch, time));
         let named = self.precondition.filter(|it| *it != Precondition::NEW);
-        let version = now.version.next(time);
         let intent = Intent {
-            version,
             replaces: named.map(|it| it.version),
-            forced_out: forced_out(changes, is_forced),
-            ..Intent::default()
+            ..intent.map_err(refused)?
         };
         let asked = request.clone().asked_by(self.key, intent);
-        let trial = machine.executor.try_out(&asked, signer);
-        (present.check((self.key, &request), self.precondition, trial))
+        let trial = machine.executor.try_out(&asked, signer, time);
+        (present.check((self.key, request), self.precondition, trial))
             .map_err(Reply::TurnedBack)?;
-        let objection = |change| frozen_anew(change, &directory).filter(|_| trial.unfreezes);
-        if let Some(why) = changes.iter().find_map(objection) {
-            return Err(Reply::Changes(Err(why)));
-        }
+        directory.check_freezes(request, trial).map_err(refused)?;
         Ok(asked)
     }
-}
-
-/// A replica is listed, and never started. Another's keys are stolen, and it is removed by force.
-/// If it waited for that newcomer, it would vote, and be sent every payment, for good.
-fn forced_out(changes: &[Change], is_forced: bool) -> BTreeSet<String> {
-    let replaces = changes.iter().any(|it| matches!(it, Change::AddReplica(_)));
-    let removed = changes.iter().filter_map(|change| match change {
-        Change::RemoveReplica { name } if is_forced && !replaces => Some(name.clone()),
-        _ => None,
-    });
-    removed.collect()
-}
-
-/// Why `change` would act on a loss or a stop that its authors cannot have meant.
-fn untimely(change: &Change, directory: &Directory, now: Epoch) -> Option<String> {
-    match change {
-        // A mistyped epoch would release the holds of a loss that has yet to happen.
-        Change::ReleaseHolds { epoch } if !(1..=now.0).contains(&epoch.0) => Some(format!(
-            "no recovery began epoch {epoch}; `kedge recoveries` lists them"
-        )),
-        // While a plan is being approved, the bank finds a second theft and stops again.
-        Change::LiftStop { bank, version } if directory.last_stop(bank)?.0 != (*version)? => {
-            Some(format!(
-                "the bank {bank:?} has been stopped since this plan was made, and stays so. Ask it \
-             why, and make a new plan"
-            ))
-        }
-        _ => None,
-    }
-}
-
-/// Why `change` could end a freeze that its authors have not seen.
-///
-/// A plan to unfreeze is approved, and kept. An operator finds a theft, and freezes the account.
-/// Another runs the plan, and the thief pays.
-fn frozen_anew(change: &Change, directory: &Directory) -> Option<String> {
-    let Change::Unfreeze { account, as_of } = change else {
-        return None;
-    };
-    (directory.account_version(account).0 > (*as_of)?).then(|| {
-        format!(
-            "the account {account:?} may have been frozen since this plan was made, so nothing was \
-             unfrozen. Ask the other operators, and make a new plan"
-        )
-    })
 }
