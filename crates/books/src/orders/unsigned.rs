@@ -76,9 +76,12 @@ impl Directory {
         let is_free = |bank: &str| !self.signing().is_some_and(|it| it.binds(bank));
         match (change, by.and_then(|key| self.principal(&key))) {
             (Change::AcknowledgeLoss { bank, .. }, _) => is_free(bank),
-            (Change::Stop { bank }, Some(Principal::Bank(own))) => *bank == own && is_free(bank),
-            (Change::Intent(intent), Some(Principal::Bank(own))) => {
-                is_free(&own) && intent.forced_out.is_empty() && intent.account_groups.is_empty()
+            (_, Some(Principal::Bank(own))) if !is_free(&own) => false,
+            (Change::Stop { bank }, Some(Principal::Bank(own))) if *bank == own => true,
+            (Change::Intent(intent), Some(Principal::Bank(_)))
+                if intent.forced_out.is_empty() && intent.account_groups.is_empty() =>
+            {
+                true
             }
             // Each is signed by keepers, or comes at most once for each event, or changes nothing.
             (

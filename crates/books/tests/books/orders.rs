@@ -1,5 +1,7 @@
 //! Whoever judges a block takes a bank's leaves only as that bank signed them.
 
+mod changes;
+
 use kedge_books::*;
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::merkle::{Frontier, Nodes};
@@ -151,6 +153,7 @@ fn assert_refused(verdict: Result<(), String>, words: &str) {
 fn refusal(reply: &Reply) -> Result<(), String> {
     match reply {
         Reply::OrderRefused(fault, _) => Err(fault.to_string()),
+        Reply::Changes(made) => made.clone(),
         _ => Ok(()),
     }
 }
