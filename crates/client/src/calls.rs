@@ -72,7 +72,8 @@ impl Client {
         let body = json(&AccountsRequest {
             accounts: accounts.into(),
         });
-        Ok(self.post::<Results<_>>("/v1/accounts", body).await?.results)
+        let sent = self.order("/v1/accounts", body, Asked::Accounts(accounts));
+        Ok(kedge_wire::from_json::<Results<_>>(&sent.await?.0)?.results)
     }
 
     /// Changes accounts' limits, or freezes them, as the operator. If a first attempt's reply was
@@ -84,10 +85,8 @@ impl Client {
         let body = json(&AccountChangesRequest {
             changes: changes.into(),
         });
-        Ok(self
-            .post::<Results<_>>("/v1/account-changes", body)
-            .await?
-            .results)
+        let sent = self.order("/v1/account-changes", body, Asked::AccountChanges(changes));
+        Ok(kedge_wire::from_json::<Results<_>>(&sent.await?.0)?.results)
     }
 
     /// Changes the directory, as the operator: all of the changes, or none.
@@ -101,9 +100,14 @@ impl Client {
             true => LAST_WORD,
             false => Duration::ZERO,
         };
-        self.call_held("/v1/directory", Some(body), hold)
-            .await
-            .map(drop)
+        self.retry(
+            "/v1/directory",
+            Some(body),
+            Some(Asked::Changes(changes)),
+            hold,
+        )
+        .await
+        .map(drop)
     }
 
     /// Says again what holds, so that no earlier attempt can undo it. If some of it no longer holds,
@@ -120,7 +124,7 @@ impl Client {
     /// Has every new payment of this bank rejected, under any of its keys, until the operators lift
     /// the stop.
     pub async fn stop_payments(&self) -> Result<(), Error> {
-        let stopped = self.call("/v1/controls/stop", Some(Bytes::new()));
+        let stopped = self.order("/v1/controls/stop", Bytes::new(), Asked::Stop);
         stopped.await.map(drop)
     }
 
@@ -235,7 +239,10 @@ impl Client {
     /// Records that this bank has undone what it read of the transactions lost before `epoch`.
     pub async fn acknowledge(&self, epoch: Epoch) -> Result<(), Error> {
         let path = format!("/v1/recoveries/{epoch}/acknowledge");
-        self.call(&path, Some(Bytes::new())).await.map(drop)
+        (self
+            .order(&path, Bytes::new(), Asked::Acknowledgement(epoch))
+            .await)
+            .map(drop)
     }
 
     /// A transaction with its receipt, as `kedge verify` reads it.

@@ -1,14 +1,14 @@
 //! Signs each write as an order, and again only when the last one will no longer do.
 //!
 //! A second order for one request is as harmless as a second attempt: its ids, or its turn on a
-//! channel, are the same.
+//! channel, are the same. Changes have neither, so an order of changes works once, and each attempt has its own.
 
 use std::time::{Duration, SystemTime};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use hyper::header::HeaderValue;
-use kedge_books::{PaymentId, Request};
-use kedge_trust::{Scope, Seed, SignedOrder, Time};
+use kedge_books::{AccountChange, Change, Instruction, NewAccount, PaymentId, Request};
+use kedge_trust::{Epoch, Scope, Seed, SignedOrder, Time};
 use kedge_wire::{DecisionsRequest, PaymentsRequest, Signer};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -27,17 +27,38 @@ pub(crate) enum Asked<'a> {
     Payments(&'a PaymentsRequest<'a>),
     Decisions(&'a DecisionsRequest<'a>),
     Cancellation(PaymentId),
+    Stop,
+    Acknowledgement(Epoch),
+    Accounts(&'a [NewAccount]),
+    AccountChanges(&'a [AccountChange]),
+    Changes(&'a [Change]),
 }
 
 impl Asked<'_> {
     /// `None` for one that the service will refuse as it stands, and say why.
     fn request(self, signer: &Signer) -> Option<Request> {
-        let bank = signer.bank.as_deref()?;
+        let bank = signer.bank.as_deref();
+        let change = |change| Request::Changes(vec![change]);
         match self {
-            Self::Payments(request) => request.by(bank).ok(),
-            Self::Decisions(request) => request.by(bank).ok(),
-            Self::Cancellation(id) => Some(Request::cancel(bank, id)),
+            Self::Payments(request) => request.by(bank?).ok(),
+            Self::Decisions(request) => request.by(bank?).ok(),
+            Self::Cancellation(id) => Some(Request::cancel(bank?, id)),
+            Self::Stop => Some(change(Change::Stop { bank: bank?.into() })),
+            Self::Acknowledgement(epoch) => {
+                let bank = bank?.into();
+                Some(change(Change::AcknowledgeLoss { bank, epoch }))
+            }
+            Self::Accounts(accounts) => Request::accounts(accounts.into()).ok(),
+            Self::AccountChanges(changes) => Request::account_changes(changes.into()).ok(),
+            Self::Changes(changes) => Some(Request::Changes(changes.into())),
         }
+    }
+
+    fn works_once(self) -> bool {
+        matches!(
+            self,
+            Self::Stop | Self::Acknowledgement(_) | Self::AccountChanges(_) | Self::Changes(_)
+        )
     }
 }
 
@@ -89,13 +110,20 @@ impl Client {
         };
         signer.scope = self.scope(era, signer.scope)?;
         let signed = Time::from(SystemTime::now());
-        if (write.order.as_ref()).is_some_and(|it| it.will_do(&signer, signed)) {
+        if !asked.works_once()
+            && (write.order.as_ref()).is_some_and(|it| it.will_do(&signer, signed))
+        {
             return Ok(());
         }
         let expires = Time::from_millis(signed.millis() + LIFE.as_millis() as u64);
         let (seed, request) = (Seed::generate(), asked.request(&signer));
-        let Some(order) = request.and_then(|it| it.order(signer.scope, (signed, expires), &seed))
-        else {
+        let (scope, times) = (signer.scope, (signed, expires));
+        let order = request.and_then(|request| match request.paying_bank() {
+            Some(_) => request.order(scope, times, &seed),
+            None => Instruction::new(request, write.is_forced)
+                .map(|it| it.order(scope, times, &seed, write.previous)),
+        });
+        let Some(order) = order else {
             return Ok(());
         };
         let signature = timeout(limit, self.route.transport.key.sign(&order)).await;

@@ -95,7 +95,7 @@ impl Client {
         (self.retry(path, Some(body), Some(asked), Duration::ZERO)).await
     }
 
-    async fn retry(
+    pub(crate) async fn retry(
         &self,
         path: &str,
         body: Option<Bytes>,

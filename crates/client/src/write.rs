@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use hyper::header::HeaderValue;
 use kedge_books::Precondition;
+use kedge_trust::Hash;
 
 use crate::connection::Failure;
 use crate::orders::Sealed;
@@ -21,6 +22,8 @@ pub(crate) fn is_write(body: Option<&Write>) -> bool {
 pub(crate) struct Write {
     pub(crate) json: Bytes,
     precondition: Option<Precondition>,
+    /// What its order must name, as it came with the precondition.
+    pub(crate) previous: Option<Hash>,
     pub(crate) order: Option<Sealed>,
     pub(crate) is_forced: bool,
     /// Whether it changes nothing, and so goes by the rules of a read.
@@ -33,6 +36,7 @@ impl Write {
         Self {
             json,
             precondition,
+            previous: None,
             order: None,
             is_forced,
             is_read: path == LOOKUP,
@@ -57,6 +61,7 @@ impl Write {
         let given = (problem.precondition.as_ref()).and_then(|text| text.parse().ok());
         let given = self.precondition.and(given);
         self.precondition = given.or(self.precondition);
+        self.previous = (problem.previous.as_deref().copied()).or(self.previous);
         given.is_some()
     }
 }

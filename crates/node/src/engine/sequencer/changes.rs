@@ -41,7 +41,7 @@ impl Sender {
         }
         // The executor demands the rest of a signed request, since whoever judges its block must too.
         if let Request::Instructed(it) = &request
-            && directory.takes_orders()
+            && directory.signing().is_some()
         {
             let trial = machine.executor.try_out(&request, signer, time);
             (present.check((it.author(), request.plain()), self.precondition, trial))
