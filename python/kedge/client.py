@@ -287,6 +287,16 @@ class Client(ById):
         """Whether this bank is `stopped`, and its `credit_caps` by currency."""
         return self.call("/v1/controls").json()
 
+    def day(self) -> Json:
+        """The business `date`, and when it `ends`."""
+        return self.call("/v1/day").json()
+
+    def closing(self, date: str) -> Json:
+        """The `positions` at the end of a business date such as "2027-01-31", and its `first` and
+        `last` seqno. A bank gets only its own. It is refused as `not_found` until it has closed.
+        """
+        return self.call(f"/v1/days/{segment(date)}").json()
+
     def receipt(self, seqno: int) -> bytes:
         """A transaction with its proof, and with its author's signature if it was signed."""
         return self.call(f"/v1/transactions/{seqno}/receipt").body

@@ -10,6 +10,7 @@ mod caller;
 mod claims;
 mod connection;
 mod controls;
+mod days;
 mod descriptors;
 mod error;
 pub mod feed;

@@ -302,7 +302,7 @@ pub(super) async fn ask(api: &Api, caller: &mut Caller, query: Query) -> Result<
         Query::State(StateQuery::Channels | StateQuery::Controls | StateQuery::Directory) => {
             Some(&api.listings)
         }
-        Query::State(StateQuery::Account(_) | StateQuery::Channel(_)) => None,
+        Query::State(StateQuery::Account(_) | StateQuery::Channel(_) | StateQuery::Day) => None,
     };
     let (principal, mut taken) = (caller.principal.clone(), Ok(None));
     let take = async {

@@ -22,7 +22,7 @@ use utoipa::{Modify, OpenApi};
 use super::caller::{Inquirer, ProvenKey};
 use super::error::ApiError;
 use super::parameters::Described;
-use super::{Api, body, controls, health, ids, metrics, pages, reads, search, writes};
+use super::{Api, body, controls, days, health, ids, metrics, pages, reads, search, writes};
 
 const PAYMENTS: &str = "/v1/payments";
 const PAYMENT: &str = "/v1/payments/{id}";
@@ -85,6 +85,9 @@ pub(super) fn router(api: Arc<Api>) -> Router {
         .route("/v1/channels/{channel}", get(reads::channel))
         .route("/v1/controls", get(controls::controls))
         .route("/v1/controls/stop", post(controls::stop))
+        .route("/v1/day", get(days::today))
+        .route("/v1/days/{date}", get(days::closing))
+        .route("/v1/days/{date}/receipts", get(days::receipts))
         .route("/v1/transactions", get(pages::transactions))
         .route("/v1/transactions/{seqno}", get(reads::transaction))
         .route("/v1/transactions/{seqno}/receipt", get(reads::receipt))
@@ -211,6 +214,9 @@ pub fn openapi() -> Value {
         writes::acknowledge,
         controls::controls,
         controls::stop,
+        days::today,
+        days::closing,
+        days::receipts,
         reads::accounts,
         reads::account,
         reads::channels,

@@ -195,8 +195,8 @@ impl Directory {
     /// approvals on may be repeated.
     pub(crate) fn needs_approval(&self, change: &Change) -> bool {
         let needed = self.threshold().needed;
-        let is_free =
-            matches!(change, Change::Stop { .. }) || *change == Change::OperatorsNeeded(needed);
+        let is_free = matches!(change, Change::Stop { .. } | Change::PostponeDay { .. })
+            || *change == Change::OperatorsNeeded(needed);
         needed > 1 && change.says_what_holds() && !is_free
     }
 

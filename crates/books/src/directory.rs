@@ -6,6 +6,7 @@
 
 mod change;
 mod controls;
+mod day;
 mod signing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use utoipa::ToSchema;
 pub use self::change::Change;
 use self::change::MAX_CHANGE_BYTES;
 use self::controls::Controls;
+use self::day::Schedule;
 pub use self::signing::{Signers, Signing};
 use crate::approvals::Threshold;
 use crate::intent::Versions;
@@ -118,6 +120,8 @@ pub struct Directory {
     /// `None` before format 5. A ledger has orders only with this.
     #[serde(skip)]
     pub(crate) signing: Option<Signing>,
+    #[serde(skip)]
+    schedule: Schedule,
     /// Only executing a block moves these two.
     #[serde(skip)]
     pub(crate) versions: Arc<Versions>,
@@ -147,6 +151,7 @@ enum Section {
     Controls(Controls),
     Signing(Signing),
     Sequence(Sequence),
+    Schedule(Schedule),
 }
 
 impl Default for Directory {
@@ -166,6 +171,7 @@ impl Default for Directory {
             recover_after_ms: None,
             controls: Controls::default(),
             signing: None,
+            schedule: Schedule::default(),
             versions: Arc::default(),
             sequence: Arc::default(),
         }
@@ -283,6 +289,9 @@ impl Directory {
         if *self.sequence != Sequence::default() {
             sections.push(Section::Sequence((*self.sequence).clone()));
         }
+        if self.schedule != Schedule::default() {
+            sections.push(Section::Schedule(self.schedule.clone()));
+        }
         if sections.is_empty() && self.additions == Additions::default() {
             return Vec::new();
         }
@@ -311,6 +320,7 @@ impl Directory {
                 Section::Controls(controls) => directory.controls = controls,
                 Section::Signing(signing) => directory.signing = Some(signing),
                 Section::Sequence(orders) => directory.sequence = Arc::new(orders),
+                Section::Schedule(schedule) => directory.schedule = schedule,
                 Section::Versions(versions) => directory.versions = Arc::new(versions),
             }
         }
@@ -442,6 +452,9 @@ impl Directory {
             Change::ReleaseHolds { epoch } => Ok(self.release_holds(*epoch)),
             Change::RequireSignatures(of) => self.require_signatures(of),
             Change::AllowUnsigned { bank } => self.set_must_sign(bank, false),
+            Change::DayEnds(rule) => self.set_day_rule(rule),
+            Change::PostponeDay { date, until } => self.postpone_day(*date, *until),
+            Change::CloseDay { date } => Ok(self.close_day(*date)),
             Change::SnapshotEvery(0) => Err("snapshot_every must be at least 1".to_owned()),
             Change::SnapshotEvery(every) => {
                 Ok(std::mem::replace(&mut self.snapshot_every, *every) != *every)

@@ -14,6 +14,7 @@ use crate::limits::MAX_BANKS;
 use crate::state::State;
 use crate::state::accounts::AccountNumber;
 use crate::state::channels::Channel;
+use crate::state::day::{Days, Flows};
 use crate::state::holds::OpenHold;
 use crate::state::limits::Limit;
 
@@ -23,10 +24,13 @@ pub struct Effects {
     pub(crate) before: Before,
     /// The tree afterwards.
     pub(crate) frontier: Frontier,
-    /// The format, the time and the links afterwards.
+    /// The format, the time, the links and the business days afterwards.
     pub(crate) format: Format,
     pub(crate) time: Time,
     pub(crate) links: Arc<Vec<Link>>,
+    pub(crate) days: Days,
+    /// What is yet to be added to the state's day.
+    pub(crate) flows: Flows,
     /// The directory afterwards, if any change was recorded.
     pub(crate) directory: Option<Arc<Directory>>,
     /// The least `snapshot_every` that a recorded change has set, from format 4 on.
@@ -53,6 +57,7 @@ pub(crate) struct Before {
     pub time: Time,
     pub links: Arc<Vec<Link>>,
     pub directory: Arc<Directory>,
+    pub days: Days,
     pub accounts: usize,
 }
 
@@ -95,12 +100,15 @@ impl Effects {
                 time: state.time,
                 links: state.links.clone(),
                 directory: state.directory.clone(),
+                days: state.days.clone(),
                 accounts: state.account_count(),
             },
             frontier: state.frontier.clone(),
             format: state.format,
             time: state.time,
             links: state.links.clone(),
+            days: Days::default(),
+            flows: Flows::default(),
             directory: None,
             least_snapshot_every: u64::MAX,
             opened: Vec::new(),
@@ -157,6 +165,6 @@ impl Effects {
         state.directory = self.before.directory;
         state.frontier = self.before.frontier;
         (state.format, state.time) = (self.before.format, self.before.time);
-        state.links = self.before.links;
+        (state.links, state.days) = (self.before.links, self.before.days);
     }
 }

@@ -67,6 +67,9 @@ enum Subject {
     HoldsReleased,
     Freezes,
     Signatures,
+    DayEnds,
+    /// When the present business date ends.
+    Today,
 }
 
 enum Effect {
@@ -114,6 +117,8 @@ impl Subject {
             Change::RequireSignatures(_) | Change::AllowUnsigned { .. } => {
                 (Self::Signatures, Effect::Sets)
             }
+            Change::DayEnds(_) => (Self::DayEnds, Effect::Sets),
+            Change::PostponeDay { .. } | Change::CloseDay { .. } => (Self::Today, Effect::Sets),
             Change::AcknowledgeLoss { .. }
             | Change::Approved(_)
             | Change::Roster(_)
@@ -242,12 +247,14 @@ impl Directory {
     /// The version since which every replica has been named, if `change` is to a node or a setting. A
     /// request that names them all speaks for the whole service, and so for the nodes that it leaves out.
     pub(crate) fn last_described(&self, change: &Change) -> Version {
-        use Subject::{Freezes, HoldsReleased, Key, Node, Paying};
+        use Subject::{Freezes, HoldsReleased, Key, Node, Paying, Today};
         let each = self
             .replicas()
             .map(|it| self.versions.of(&Node(it.name.clone())));
         match Subject::of(change) {
-            None | Some((Key(_) | Paying(_) | HoldsReleased | Freezes, _)) => Version::default(),
+            None | Some((Key(_) | Paying(_) | HoldsReleased | Freezes | Today, _)) => {
+                Version::default()
+            }
             Some(_) => each.min().unwrap_or_default(),
         }
     }

@@ -17,6 +17,8 @@ mod bits;
 mod block;
 mod block_start;
 mod cache;
+mod calendar;
+mod closing;
 mod directory;
 mod effects;
 mod executor;
@@ -51,6 +53,8 @@ pub use attachment::Attachment;
 pub use batch::Batch;
 pub use block::{Block, BlockHashes, HashedBlock, Records, TILE};
 pub use block_start::BlockStart;
+pub use calendar::{Date, DayRule};
+pub use closing::{ClosedDay, DayClosed, Position, Totals, closes_for, is_closing};
 pub use directory::{Change, Directory, Member, Principal, Signers, Signing};
 pub use effects::Effects;
 pub use executor::{

@@ -78,6 +78,7 @@ impl Overwritten {
             },
             channels: state.channels.clone(),
             holds: state.holds.clone(),
+            days: state.days.clone(),
         };
         let past = Arc::new(Past { outline, rest });
         self.0.push(Stretch {

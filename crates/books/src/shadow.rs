@@ -84,6 +84,7 @@ impl Shadow {
         state.frontier.clone_from(&effects.frontier);
         (state.format, state.time) = (effects.format, effects.time);
         state.links.clone_from(&effects.links);
+        state.days.clone_from(&effects.days);
     }
 
     /// Ends a segment here: its delta, and its evidence but for the manifest, which the sealer adds.

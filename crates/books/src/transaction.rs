@@ -11,6 +11,8 @@ use utoipa::ToSchema;
 
 use crate::account::NewAccount;
 use crate::attachment::Attachment;
+use crate::calendar::Date;
+use crate::closing::{DayClosed, PositionRecord};
 use crate::directory::Change;
 use crate::hold::Hold;
 use crate::outcome::{Outcome, Reason};
@@ -92,6 +94,15 @@ pub enum Detail {
         #[schema(value_type = Vec<String>)]
         keepers: Vec<Fingerprint>,
     },
+    /// Part of the closing of a business day. `GET /v1/days/{date}` gives its figures.
+    Position {
+        #[schema(value_type = String, format = Date)]
+        date: Date,
+        bank: String,
+        currency: String,
+    },
+    /// The end of such a closing.
+    DayClosed(DayClosed),
 }
 
 impl From<RecordedPayment> for Detail {
@@ -298,6 +309,15 @@ impl Transaction {
                     .map(|it| Fingerprint::of_spki(&it.key))
                     .collect(),
             },
+            Kind::Position => {
+                let PositionRecord { day, position, .. } = PositionRecord::read(body)?;
+                Detail::Position {
+                    date: day.date,
+                    bank: position.bank,
+                    currency: position.currency,
+                }
+            }
+            Kind::DayClosed => Detail::DayClosed(DayClosed::read(body)?),
             Kind::Account => {
                 let record = AccountRecord::read(body)?;
                 Detail::Account(NewAccount {

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kedge_books::limits::check_name;
-use kedge_books::{AccountChange, Change, NewAccount, Payment, Transaction};
+use kedge_books::{AccountChange, Change, ClosedDay, Date, NewAccount, Payment, Transaction};
 use kedge_trust::{Epoch, Seqno};
 use kedge_wire::{
     Account, AccountChangeResult, AccountChangesRequest, AccountParameters, AccountResult,
-    Accounts, AccountsParameters, AccountsRequest, ChangesRequest, ChannelPosition, Channels,
-    Controls, Found, Listing, MAX_WAIT_SECONDS, NamedChannel, Page, PageParameters, PaymentResult,
-    PaymentsRequest, Recoveries, Recovery, Results, SearchRequest, Status,
+    Accounts, AccountsParameters, AccountsRequest, BusinessDay, ChangesRequest, ChannelPosition,
+    Channels, Controls, Found, Listing, MAX_WAIT_SECONDS, NamedChannel, Page, PageParameters,
+    PaymentResult, PaymentsRequest, ProvenDay, Recoveries, Recovery, Results, SearchRequest,
+    Status,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
@@ -131,6 +132,21 @@ impl Client {
     /// Whether this bank's payments are stopped, and the caps on its credit.
     pub async fn controls(&self) -> Result<Controls, Error> {
         self.get("/v1/controls").await
+    }
+
+    /// The business date, and when it ends.
+    pub async fn day(&self) -> Result<BusinessDay, Error> {
+        self.get("/v1/day").await
+    }
+
+    /// The closing of a business date. A bank gets only its own positions.
+    pub async fn closing(&self, date: Date) -> Result<ClosedDay, Error> {
+        self.get(&format!("/v1/days/{date}")).await
+    }
+
+    /// The same with its receipts, which [`ProvenDay::verify`] checks.
+    pub async fn proven_closing(&self, date: Date) -> Result<ProvenDay, Error> {
+        self.get(&format!("/v1/days/{date}/receipts")).await
     }
 
     pub async fn directory(&self) -> Result<Listing, Error> {

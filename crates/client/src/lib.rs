@@ -66,8 +66,8 @@ pub use channel::Channel;
 pub use error::{Error, Halted};
 pub use feed::Feed;
 pub use kedge_books::{
-    AccountChange, Attachment, Change, Decision, Hold, Member, NewAccount, Payment, PaymentId,
-    PaymentName, Transaction,
+    AccountChange, Attachment, Change, ClosedDay, Date, Decision, Hold, Member, NewAccount,
+    Payment, PaymentId, PaymentName, Position, Totals, Transaction,
 };
 pub use kedge_trust::{BanksFollow, Halt};
 pub use kedge_wire as wire;

@@ -53,6 +53,10 @@ pub enum Kind {
     Order = 14,
     /// The hashes of those of an order's items that have no leaf.
     Omitted = 15,
+    /// One bank's figures in one currency, in the closing of a business day.
+    Position = 16,
+    /// The end of such a closing.
+    DayClosed = 17,
     /// The keepers' signatures on the evidence, or the hashes of files, just before it.
     Vouching = 18,
 }
@@ -102,6 +106,8 @@ pub fn kind(leaf: &[u8]) -> Option<Kind> {
         13 | 0x8d => Some(Kind::IdRuns),
         14 | 0x8e => Some(Kind::Order),
         15 | 0x8f => Some(Kind::Omitted),
+        16 | 0x90 => Some(Kind::Position),
+        17 | 0x91 => Some(Kind::DayClosed),
         18 | 0x92 => Some(Kind::Vouching),
         _ => None,
     }

@@ -4,6 +4,7 @@
 //! Replies allow them, so that a client keeps working with a later node.
 
 mod checkpoint;
+mod days;
 pub mod files;
 mod gathered;
 mod parameters;
@@ -16,6 +17,7 @@ mod status;
 pub mod tcp;
 
 pub use checkpoint::*;
+pub use days::*;
 pub use gathered::Gathered;
 pub use kedge_books::limits::MAX_ITEMS;
 pub use kedge_trust::without_byte_order_mark;

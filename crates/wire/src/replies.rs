@@ -271,6 +271,9 @@ pub struct Listing {
     /// After how many milliseconds without a leader the service recovers by itself. Absent for never.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recover_after_ms: Option<u32>,
+    /// When business dates end. Absent for midnight in UTC.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub day_rule: Option<kedge_books::DayRule>,
     /// The banks whose new payments are rejected, each with the version of its last stop.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub stopped_banks: BTreeMap<String, u64>,

@@ -1,12 +1,12 @@
 //! Answers from the ledger's history.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_books::{
     BankId, Directory, Limit, Origin, Principal, Signer, Transaction, View, changes_bank,
-    hold_parties, parties, readers,
+    closes_for, hold_parties, parties, readers,
 };
 use kedge_history::{AccountIndex, History, Past, Present, Subject};
 use kedge_ids::Ids;
@@ -17,7 +17,7 @@ use kedge_wire::{Account, Kinds, MAX_PAGE, PassedLoss, Recoveries, Recovery};
 use super::cursor::{Lineage, Loss, Place};
 use super::page_body::PageBody;
 use super::{
-    Answer, FarReads, Filter, HistoryQuery, Moment, News, PageQuery, Start, forbidden, json,
+    Answer, FarReads, Filter, HistoryQuery, Moment, News, PageQuery, Start, days, forbidden, json,
     not_found, only_bank, state,
 };
 use crate::turns::under_budget;
@@ -44,6 +44,8 @@ pub struct Committed {
     pub(super) directory: Arc<Directory>,
     /// The account that it names, with how it began.
     account: Option<(Account, Origin)>,
+    /// Where the closing lies that it names.
+    pub(super) closing: Option<RangeInclusive<Seqno>>,
 }
 
 impl Committed {
@@ -55,11 +57,18 @@ impl Committed {
         };
         let account = id.map(|id| state::account(view, only_bank(caller)?, id));
         let account = account.transpose()?;
+        let closing = match query {
+            HistoryQuery::Closing(date) | HistoryQuery::ProvenClosing(date) => {
+                Some(days::place(view, *date)?)
+            }
+            _ => None,
+        };
         Ok(Self {
             seqno: view.seqno(),
             format: view.format(),
             directory: view.directory(),
             account: account.zip(id.and_then(|id| view.account_origin(id))),
+            closing,
         })
     }
 }
@@ -99,6 +108,8 @@ impl Ledger {
             }
             HistoryQuery::News(seen) => return Ok(Answer::News(News::after(history, seen))),
             HistoryQuery::PastAccount(_, moment) => return self.past_account(moment),
+            HistoryQuery::Closing(date) => return self.closing(reader?, date, false),
+            HistoryQuery::ProvenClosing(date) => return self.closing(reader?, date, true),
             HistoryQuery::Transaction(seqno) => {
                 let (reader, leaf) = (reader?, history.leaf(seqno).map_err(unreadable)?);
                 let leaf = leaf.filter(|leaf| may_read(reader, leaf));
@@ -385,7 +396,9 @@ pub(super) fn may_prove(reader: Option<&str>, leaf: &[u8]) -> bool {
 }
 
 fn may_read(reader: Option<&str>, leaf: &[u8]) -> bool {
-    may_prove(reader, leaf) || reader.is_some_and(|bank| changes_bank(leaf, bank))
+    may_prove(reader, leaf)
+        || reader.is_some_and(|bank| changes_bank(leaf, bank))
+        || closes_for(leaf, reader).is_some()
 }
 
 /// For a leaf that may be read. Without a salt its proof would let a bank guess at its neighbours.

@@ -3,11 +3,13 @@
 //! A [`Query`] and its [`Answer`] can cross between nodes, so a node that lacks the data hands the
 //! query to one that has it. The operator and auditors read everything. A bank reads its own
 //! accounts and channels, the payments that it sent, the settled payments to it, the holds that it
-//! sent, is paid by or decides, and the changes to its keys and accounts; anything else is
+//! sent, is paid by or decides, the changes to its keys and accounts, and its part of each
+//! closing; anything else is
 //! `not_found`, in the same words as if it did not exist.
 
 mod checkpoint;
 mod cursor;
+mod days;
 mod history;
 mod ids;
 mod news;
@@ -18,7 +20,7 @@ mod times;
 mod urgent;
 
 use bytes::Bytes;
-use kedge_books::Principal;
+use kedge_books::{Date, Principal};
 use kedge_protocol::Refusal;
 use kedge_trust::{Checkpoint, Code, Seqno, Time};
 use kedge_wire::{Kinds, SearchRequest};
@@ -47,6 +49,7 @@ pub enum StateQuery {
     Channels,
     Directory,
     Controls,
+    Day,
 }
 
 /// A read of the ledger, which may have to wait for a disk or the archive.
@@ -68,6 +71,8 @@ pub enum HistoryQuery {
     /// It never leaves the node that was asked.
     Sent(PageQuery, Box<SearchRequest>, Option<Checkpoint>),
     ById(Box<IdQuery>),
+    Closing(Date),
+    ProvenClosing(Date),
 }
 
 impl HistoryQuery {

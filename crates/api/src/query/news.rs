@@ -2,7 +2,7 @@
 //!
 //! It is only a hint. A feed that is woken runs its own query, under its own caller's rights.
 
-use kedge_books::{Mention, hold_parties, mention, parties, readers};
+use kedge_books::{Mention, hold_parties, is_closing, mention, parties, readers};
 use kedge_history::History;
 use kedge_trust::{Seqno, Time, leaf};
 use kedge_wire::Kinds;
@@ -79,10 +79,12 @@ impl News {
                     keys.extend([from, to].map(|id| Topic::Account.key_of_bank(bank, id)));
                     keys.push(Topic::Reference.key_of_bank(bank, reference));
                 }
-            } else if !matches!(
-                leaf::kind(leaf),
-                Some(leaf::Kind::Evidence | leaf::Kind::IdRuns)
-            ) {
+            } else if !is_closing(leaf)
+                && !matches!(
+                    leaf::kind(leaf),
+                    Some(leaf::Kind::Evidence | leaf::Kind::IdRuns)
+                )
+            {
                 keys.push(Topic::Change.key(""));
             }
             false

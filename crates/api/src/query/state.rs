@@ -9,7 +9,7 @@ use kedge_wire::{
 };
 use serde::Serialize;
 
-use super::{Answer, StateQuery, forbidden, json, not_found, only_bank};
+use super::{Answer, StateQuery, days, forbidden, json, not_found, only_bank};
 
 /// A node's committed state. Payments wait while it is read, so each read is short.
 pub trait ReadState: Sync {
@@ -49,6 +49,7 @@ pub async fn from_state(
         (StateQuery::Channel(_) | StateQuery::Channels | StateQuery::Controls, None) => {
             Err(forbidden(caller, "banks"))
         }
+        (StateQuery::Day, _) => answer(state, days::today).await,
         (StateQuery::Directory, None) => {
             let read = |view: &View| Listing {
                 storage_format: Some(view.format().into()),
@@ -158,6 +159,7 @@ pub fn listing(directory: &Directory, as_of: Seqno) -> Listing {
         snapshot_every: directory.snapshot_every(),
         forget_ids_after: directory.forget_ids_after().map(u32::from),
         recover_after_ms: directory.recover_after().map(|it| it.as_millis() as u32),
+        day_rule: Some(directory.day_rule().clone()).filter(|it| *it != Default::default()),
         credit_caps: caps.collect(),
         signatures: directory.signing().map(|it| kedge_wire::Signatures {
             operators: it.operators,

@@ -4,13 +4,14 @@ use std::num::NonZeroU32;
 
 use kedge_trust::{
     Approval, ApprovedPlan, BanksFollow, Epoch, Fingerprint, Format, KeeperList, KeeperSuccession,
-    Opened, Roster, Signed, Succession,
+    Opened, Roster, Signed, Succession, Time,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Member, Signers};
 use crate::account::AccountChange;
+use crate::calendar::{Date, DayRule};
 use crate::intent::Intent;
 use crate::wire;
 
@@ -173,6 +174,20 @@ pub enum Change {
     AllowUnsigned {
         bank: String,
     },
+    /// When business dates end, today's included. If that end has passed, today closes at once.
+    DayEnds(DayRule),
+    /// Puts the end of the business date off, by a day at most. It needs no approvals.
+    PostponeDay {
+        #[schema(value_type = String, format = Date)]
+        date: Date,
+        #[schema(value_type = String, format = DateTime)]
+        until: Time,
+    },
+    /// Closes the business date now, unless it has closed.
+    CloseDay {
+        #[schema(value_type = String, format = Date)]
+        date: Date,
+    },
 }
 
 impl Change {
@@ -237,6 +252,7 @@ impl Change {
             Self::AddKeeper(_) | Self::RemoveKeeper { .. } | Self::HandedOver { .. } => Format::V4,
             Self::KeeperList(_) | Self::KeeperSuccession(_) => Format::V4,
             Self::RequireSignatures(_) | Self::AllowUnsigned { .. } => Format::V5,
+            Self::DayEnds(_) | Self::PostponeDay { .. } | Self::CloseDay { .. } => Format::V5,
             _ => Format::V1,
         }
     }

@@ -6,7 +6,7 @@
 //! it are too, and so on to the last.
 //!
 //! Accounts are opened ahead of all payments, each of which sees only those before its own leaf.
-//! A block that changes the directory, a limit or the format is rare, and is executed in order. So
+//! A block that changes the directory, a limit, the date or the format is rare, and is executed in order. So
 //! is one with a hold, an ending or another optional part, and so the sums that are held stand still
 //! while legs are taken.
 
@@ -17,10 +17,10 @@ use kedge_trust::leaf::Kind;
 use rayon::prelude::*;
 
 use super::divergence::Divergence;
-use super::format;
 use super::holds::Reserved;
 use super::replay::{self, Prepared, ReplayStep};
 use super::rules::{IndexedState, Plan};
+use super::{day, format};
 use crate::batch::RequestOrigin;
 use crate::block::Block;
 use crate::cache::stream;
@@ -29,6 +29,7 @@ use crate::outcome::{Outcome, Reason};
 use crate::record::{self, AccountRecord, PaymentRecord};
 use crate::state::accounts::AccountNumber;
 use crate::state::channels::Channel;
+use crate::state::day::Flows;
 use crate::wire::{Put, Reader};
 
 /// The chunks of accounts are dealt out among this many lanes, which are settled at once.
@@ -44,14 +45,19 @@ pub(super) fn replay(books: &mut IndexedState, blocks: &[Block]) -> Result<(), D
         next.0 = next.0.saturating_add(block.count.into());
     }
     let scanned: Vec<_> = blocks.par_iter().map(Scanned::new).collect();
-    for run in scanned.chunk_by(|a, b| a.is_plain && b.is_plain) {
-        match run {
-            [one] if !one.is_plain => {
+    let mut rest = &scanned[..];
+    while let Some(next) = rest.first() {
+        let is_plain =
+            |it: &&Scanned<'_>| it.is_plain && !day::is_turned_by(&books.state, it.block);
+        let plain = rest.iter().take_while(is_plain).count();
+        match plain {
+            0 => {
                 let mut effects = Effects::begin(&books.state, 0);
-                replay::replay(books, (one.block, None), &mut effects)?;
+                replay::replay(books, (next.block, None), &mut effects)?;
             }
-            run => replay_plain(books, run)?,
+            _ => replay_plain(books, &rest[..plain])?,
         }
+        rest = &rest[plain.max(1)..];
     }
     Ok(())
 }
@@ -75,6 +81,7 @@ impl<'a> Scanned<'a> {
                 PaymentRecord::read(kind, body).is_ok_and(|it| it.order.parts.is_empty())
             }
             Ok((Kind::Change | Kind::AccountChange | Kind::Upgrade | Kind::HoldEnding, _))
+            | Ok((Kind::Position | Kind::DayClosed, _))
             | Err(_) => false,
             Ok(_) => true,
         });
@@ -110,6 +117,7 @@ fn replay_plain(books: &mut IndexedState, run: &[Scanned<'_>]) -> Result<(), Div
             books.state.channels.set(bank, channel);
         }
     }
+    (tasks.iter()).for_each(|task| books.state.add_flows(&task.flows));
     settle(books, &tasks)
 }
 
@@ -160,6 +168,7 @@ fn open_all<'a>(
 struct Claims<'a> {
     requests: Vec<(RequestOrigin<'a>, Arc<Channel>)>,
     lanes: [Vec<Leg>; LANES],
+    flows: Flows,
 }
 
 impl<'a> Claims<'a> {
@@ -178,6 +187,7 @@ impl<'a> Claims<'a> {
         let mut claims = Self {
             requests: Vec::new(),
             lanes,
+            flows: Flows::default(),
         };
         blocks
             .iter()
@@ -200,6 +210,9 @@ impl<'a> Claims<'a> {
         };
         if !(open..).zip(&scanned.opens).all(is_own) {
             return Err(scanned.cannot_open());
+        }
+        for terms in scanned.opens.iter().filter_map(|it| books.terms_of(it)) {
+            self.flows.open(terms.bank, terms.currency);
         }
         let prepared = Prepared::new(books, scanned.block, open)?;
         let (mut seqno, mut payments) = (scanned.block.first, prepared.judged(books));
@@ -248,6 +261,9 @@ impl<'a> Claims<'a> {
             Outcome::Rejected(Reason::Overflow) => (Expect::Allows, Some(Expect::Refuses)),
             _ => return false,
         };
+        if outcome == Outcome::Settled {
+            transfer.add_to(&mut self.flows);
+        }
         let mut add = |account: AccountNumber, is_payer, expect| {
             let (amount, floor) = (transfer.amount, transfer.floor);
             let leg = Leg {

@@ -14,7 +14,7 @@ use kedge_trust::{
 pub(super) use self::instruct::redo;
 use super::recent::RecentIds;
 use super::rules::IndexedState;
-use super::{Signer, format};
+use super::{Signer, day, format};
 use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
 use crate::block::{Block, LeafWriter};
 use crate::directory::Change;
@@ -58,6 +58,11 @@ pub(super) fn execute(
         epoch: signer.epoch,
         key: Some(signer.key.public()),
     };
+    if let Some(stamp) = stamp.filter(|_| !is_opening && !is_upgrade) {
+        for (kind, body) in day::begin_block(&mut draft.books.state, first, stamp.time) {
+            draft.record(kind, &body);
+        }
+    }
     let is_payments = |request: &Request| request.paying_bank().is_some();
     for run in requests.chunk_by(|a, b| is_payments(a) && is_payments(b)) {
         let time = draft.time().unwrap_or_default();
@@ -127,6 +132,7 @@ pub(super) fn execute(
     let block = draft.leaves.finish();
     recent.end_block(block.last());
     format::follow(&mut books.state, &block).expect("the block was made for this state");
+    day::end_block(&mut books.state, &block, effects);
     (block, replies)
 }
 

@@ -209,6 +209,8 @@ impl IndexedState {
     pub fn end_hold(&mut self, hold: Arc<OpenHold>, outcome: Outcome, effects: &mut Effects) {
         if outcome == Outcome::Settled {
             self.move_money([hold.from, hold.to], hold.amount, effects);
+            let banks = [hold.banks.payer, hold.banks.payee];
+            (effects.flows).pay(banks, hold.currency, hold.amount as u128);
         }
         self.set_open(hold, false, effects);
     }

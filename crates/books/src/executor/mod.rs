@@ -5,6 +5,7 @@
 
 mod bulk;
 mod credit;
+mod day;
 mod divergence;
 mod execute;
 mod format;
@@ -231,6 +232,11 @@ impl Executor {
             && !(self.uncommitted.iter()).any(|block| block.effects.is_full_of_expiries)
     }
 
+    /// From when a block, even one of no requests, would begin with the closing of a business day.
+    pub fn next_closing(&self) -> Option<Time> {
+        day::next_closing(&self.books.state)
+    }
+
     /// How many holds cannot expire until their deciders have acknowledged a loss.
     pub fn waiting_holds(&mut self) -> usize {
         self.books.waiting_holds()
@@ -452,6 +458,7 @@ impl Executor {
         state.frontier.clone_from(&effects.frontier);
         (effects.format, effects.time) = (state.format, state.time);
         effects.links.clone_from(&state.links);
+        effects.days.clone_from(&state.days);
         if !Arc::ptr_eq(&state.directory, &effects.before.directory) {
             effects.directory = Some(state.directory.clone());
         }

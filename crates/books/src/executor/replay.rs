@@ -10,9 +10,9 @@ use kedge_trust::{Format, Hash, Seqno, Time};
 
 use super::divergence::Divergence;
 use super::execute::{Place, redo};
-use super::format;
 use super::rules::{IndexedState, Plan, Sent, Turn};
 use super::together::Members;
+use super::{day, format};
 use crate::account::AccountOutcome;
 use crate::batch::RequestOrigin;
 use crate::block::Block;
@@ -39,11 +39,14 @@ pub(super) fn replay(
     effects: &mut Effects,
 ) -> Result<(), Divergence> {
     format::follow(&mut books.state, block)?;
+    day::check_start(&mut books.state, block)?;
     Prepared::new(books, block, books.state.account_count())?.take_steps(
         books,
         (block, place),
         effects,
-    )
+    )?;
+    day::end_block(&mut books.state, block, effects);
+    Ok(())
 }
 
 pub(super) fn expect_first(block: &Block, next: Seqno) -> Result<(), Divergence> {
@@ -74,6 +77,8 @@ pub(super) enum ReplayStep<'a> {
     Instructed(Hash),
     /// One of the service's own records, which change nothing but the tree.
     Record,
+    /// A leaf of a business day's closing, which is checked apart.
+    Closing,
 }
 
 /// What a payment's leaf says became of it.
@@ -182,6 +187,10 @@ impl<'a> Prepared<'a> {
                 let step = orders::instructed_by(leaf).map(ReplayStep::Instructed);
                 self.steps.push(step.unwrap_or(ReplayStep::Record));
             }
+            (Kind::Position | Kind::DayClosed, _) => match self.steps.last() {
+                None | Some(ReplayStep::Closing) => self.steps.push(ReplayStep::Closing),
+                _ => return Err(Malformed("a closing does not begin its block")),
+            },
             (Kind::Cancellation, body) => self.steps.push(ReplayStep::Request {
                 origin: RequestOrigin::of_bank(BankId::read(body)?.bank),
                 digest: Hash::default(),
@@ -399,7 +408,7 @@ impl<'a> Prepared<'a> {
                         Err(refusal) => return Err(Divergence::at(seqno, refusal)),
                     }
                 }
-                ReplayStep::Record => {
+                ReplayStep::Record | ReplayStep::Closing => {
                     effects.has_records = true;
                     1
                 }

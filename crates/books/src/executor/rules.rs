@@ -25,6 +25,7 @@ use crate::record::{AccountRecord, ChangeRecord, RecordedAccountChange};
 use crate::state::State;
 use crate::state::accounts::AccountNumber;
 use crate::state::channels::Channel;
+use crate::state::day::{Currency, Flows};
 use crate::state::limits::Limit;
 use crate::state::short_id::ShortId;
 use crate::state::terms::Terms;
@@ -38,10 +39,21 @@ const PLANS_PER_TASK: usize = 384;
 pub(super) struct Transfer {
     pub from: AccountNumber,
     pub to: AccountNumber,
+    pub payer_bank: BankNumber,
     pub payee_bank: BankNumber,
+    pub currency: Currency,
     pub amount: i64,
     /// The lowest balance that the payer may be left with.
     pub floor: i64,
+}
+
+impl Transfer {
+    /// Counts it in the business day's totals.
+    #[inline]
+    pub fn add_to(&self, flows: &mut Flows) {
+        let banks = [self.payer_bank, self.payee_bank];
+        flows.pay(banks, self.currency, self.amount as u128);
+    }
 }
 
 /// What a payment comes to if the balances allow it.
@@ -183,6 +195,7 @@ impl IndexedState {
     pub fn transfer(&mut self, transfer: Transfer, effects: &mut Effects) {
         effects.parties.insert(transfer.payee_bank.0.into());
         self.move_money([transfer.from, transfer.to], transfer.amount, effects);
+        transfer.add_to(&mut effects.flows);
     }
 
     /// The caller has checked the balances. Only a false tally can make one wrap.
@@ -283,6 +296,7 @@ impl IndexedState {
         let number = self.state.accounts.open(&encoded);
         self.index.insert(&self.state.accounts, number);
         effects.opened.put_medium(&encoded);
+        effects.flows.open(terms.bank, terms.currency);
         AccountOutcome::Opened
     }
 
@@ -349,6 +363,7 @@ impl IndexedState {
         }
         for (change, by) in changes {
             self.require(change.format())?;
+            super::day::check_change(&self.state, change)?;
             let revoked = match change {
                 Change::RevokeKey { key } if self.state.format >= Format::V2 => {
                     directory.principal(key)
@@ -435,7 +450,9 @@ fn judge(state: &State, sent: &Sent<'_>, payer: Found<'_>, payee: Found<'_>) -> 
     Ok(Transfer {
         from,
         to,
+        payer_bank: payer.bank,
         payee_bank: payee.bank,
+        currency: Currency::new(payer.currency),
         amount: sent.order.amount,
         floor: -limit.credit_limit.cast_signed(),
     })

@@ -11,14 +11,15 @@ use std::sync::Arc;
 use foldhash::fast::RandomState;
 use kedge_trust::leaf::Kind;
 use kedge_trust::merkle::Frontier;
-use kedge_trust::{Seqno, Time};
+use kedge_trust::{Format, Seqno, Time};
 use rayon::prelude::*;
 
 use super::holds::HoldIndex;
 use super::rules::IndexedState;
-use super::{Executor, format};
+use super::{Executor, day, format};
 use crate::block::Block;
 use crate::cache::{GROUP, stream};
+use crate::closing::{DayClosed, closes_for};
 use crate::effects::Effects;
 use crate::orders;
 use crate::outcome::Outcome;
@@ -26,6 +27,7 @@ use crate::record::{
     self, AccountRecord, ChangeRecord, EmptyRequestRecord, PaymentRecord, RecordedAccountChange,
 };
 use crate::state::channels::Channel;
+use crate::state::day::{Currency, Flows};
 use crate::state::delta::{unzigzag, zigzag};
 use crate::state::holds::OpenHold;
 use crate::wire::{self, Malformed, Put, Reader};
@@ -38,7 +40,7 @@ const MISFIT: Malformed = Malformed("a tally does not fit the state");
 
 #[derive(Default)]
 pub struct Tally {
-    /// Each block that holds more than payments, less those, as a `long`.
+    /// The first block with a time, and each that holds more than payments, less those, as a `long`.
     blocks: Vec<u8>,
     /// The last block that holds anything, for its time.
     last: Option<Block>,
@@ -46,6 +48,9 @@ pub struct Tally {
     channels: BTreeMap<[Box<[u8]>; 2], Channel>,
     /// The holds that were placed and have not ended, and the earlier ones that have.
     holds: BTreeMap<Seqno, Option<Placement>>,
+    /// What has been paid since the last business day began, by payer's bank, payee's bank and currency.
+    paid: BTreeMap<[Vec<u8>; 3], u128>,
+    has_time: bool,
     lanes: Vec<Lane>,
     dealer: RandomState,
 }
@@ -86,33 +91,45 @@ fn moves_in(moves: &[u8]) -> impl Iterator<Item = Result<(&[u8], i64), Malformed
     })
 }
 
+/// Some blocks' share of [`Tally::paid`].
+type Paid<'a> = HashMap<[&'a [u8]; 3], u128, RandomState>;
+
 /// What one block adds besides.
 #[derive(Default)]
 struct Counted<'a> {
     others: Vec<u8>,
     requests: Vec<(&'a [u8], Channel)>,
     holds: Vec<(Seqno, Option<Placement>)>,
+    begins_day: bool,
 }
 
 impl Tally {
     /// Adds the next blocks.
     pub fn add(&mut self, blocks: &[Block]) -> Result<(), Malformed> {
         let count = |blocks| {
-            let mut lanes = vec![Vec::new(); LANES];
-            let counted = <[Block]>::iter(blocks).map(|block| self.count(block, &mut lanes));
-            Ok((counted.collect::<Result<Vec<_>, _>>()?, lanes))
+            let (mut lanes, mut paid) = (vec![Vec::new(); LANES], Paid::default());
+            let counted = <[Block]>::iter(blocks).map(|it| self.count(it, &mut lanes, &mut paid));
+            Ok((counted.collect::<Result<Vec<_>, _>>()?, lanes, paid))
         };
         let tasks = blocks.par_chunks(blocks.len() / TASKS + 1).map(count);
         let tasks = tasks.collect::<Result<Vec<_>, Malformed>>()?;
         self.lanes.resize_with(LANES, Lane::default);
         let lanes = self.lanes.par_iter_mut().enumerate().with_min_len(32);
         lanes.for_each(|(number, lane)| {
-            (tasks.iter()).for_each(|(_, lanes)| lane.moves.extend_from_slice(&lanes[number]));
+            (tasks.iter()).for_each(|(_, lanes, _)| lane.moves.extend_from_slice(&lanes[number]));
             if lane.moves.len() > 2 * lane.summed {
                 lane.add_up();
             }
         });
-        let counted = tasks.into_iter().flat_map(|(counted, _)| counted);
+        for (counted, _, paid) in &tasks {
+            if counted.iter().any(|it| it.begins_day) {
+                self.paid.clear();
+            }
+            for (names, amount) in paid {
+                *self.paid.entry(names.map(Vec::from)).or_default() += amount;
+            }
+        }
+        let counted = tasks.into_iter().flat_map(|(counted, ..)| counted);
         for (block, counted) in blocks.iter().zip(counted) {
             for (bank, channel) in counted.requests {
                 (self.channels).insert([bank.into(), channel.name.clone()], channel);
@@ -122,7 +139,9 @@ impl Tally {
                     self.holds.insert(seqno, placement);
                 }
             }
-            if !counted.others.is_empty() {
+            let has_time = block.stamp.is_some_and(|it| it.time.known().is_some());
+            if !counted.others.is_empty() || (has_time && !self.has_time) {
+                self.has_time |= has_time;
                 self.blocks.put_long(&wire::pack(&Block {
                     records: counted.others.into(),
                     ..block.clone()
@@ -134,10 +153,21 @@ impl Tally {
         Ok(())
     }
 
-    fn count<'a>(&self, block: &'a Block, lanes: &mut [Vec<u8>]) -> Result<Counted<'a>, Malformed> {
+    fn count<'a>(
+        &self,
+        block: &'a Block,
+        lanes: &mut [Vec<u8>],
+        paid: &mut Paid<'a>,
+    ) -> Result<Counted<'a>, Malformed> {
         stream(&block.records);
         let (mut counted, mut outcomes) = (Counted::default(), Vec::new());
         let time = block.stamp.and_then(|stamp| stamp.time.known());
+        let closed = block.records().next().and_then(|it| closes_for(it, None));
+        counted.begins_day = block.begins_format() == Some(Format::V5)
+            || closed.is_some_and(|it| it.last.next() == block.first);
+        if counted.begins_day {
+            paid.clear();
+        }
         for (seqno, leaf) in (block.first.0..).zip(block.records()) {
             let (origin, digest) = match record::open(leaf)? {
                 (kind @ (Kind::Payment | Kind::ExtendedPayment | Kind::HoldEnding), body) => {
@@ -145,8 +175,10 @@ impl Tally {
                     outcomes.extend(payment.origin.has_channel().then_some(payment.outcome));
                     if payment.outcome == Outcome::Settled {
                         let order = payment.order;
-                        let paid = (order.from, order.amount.wrapping_neg());
-                        for (id, amount) in [paid, (order.to, order.amount)] {
+                        let names = [payment.origin.bank, payment.payee_bank, order.currency];
+                        *paid.entry(names).or_default() += order.amount as u128;
+                        let debit = (order.from, order.amount.wrapping_neg());
+                        for (id, amount) in [debit, (order.to, order.amount)] {
                             let lane = self.dealer.hash_one(id) as usize % LANES;
                             put_move(&mut lanes[lane], id, amount);
                         }
@@ -161,7 +193,7 @@ impl Tally {
                 (Kind::EmptyRequest, body) => {
                     EmptyRequestRecord::read(body).map(|it| (it.origin, Some(it.digest)))?
                 }
-                (Kind::Cancellation | Kind::Order, _) => continue,
+                (Kind::Cancellation | Kind::Order | Kind::Position, _) => continue,
                 (Kind::Omitted, _) if orders::instructed_by(leaf).is_none() => continue,
                 _ => {
                     counted.others.put_medium(leaf);
@@ -195,6 +227,7 @@ impl Tally {
         out.extend(time.unwrap_or_default().encode());
         out.put_long(&self.blocks);
         out.put_long(&channels);
+        out.put_long(&wire::pack(&self.paid));
         (self.lanes.into_iter()).for_each(|lane| out.put_long(&lane.moves));
         for (seqno, placement) in self.holds {
             let (expires, ending) = placement.unwrap_or_default();
@@ -228,16 +261,39 @@ impl Executor {
             let channel = Arc::new(Channel::read(&mut channels)?);
             books.state.channels.set(bank.ok_or(MISFIT)?, channel);
         }
+        let paid = wire::unpack(reader.long()?, MISFIT.0)?;
         let mut lanes = Vec::new();
         while !reader.is_empty() && lanes.len() < LANES {
             lanes.push(reader.long()?);
         }
         take_holds(books, &mut reader)?;
         add_sums(books, &lanes)?;
+        add_paid(books, &paid)?;
         (books.state.time, books.state.frontier) = (time.max(books.state.time), end);
         self.cut = self.tip();
         Ok(())
     }
+}
+
+/// Call it once the balances are right, since the opening positions follow from those.
+fn add_paid(
+    books: &mut IndexedState,
+    paid: &BTreeMap<[Vec<u8>; 3], u128>,
+) -> Result<(), Malformed> {
+    let (state, mut flows) = (&mut books.state, Flows::default());
+    for ([payer, payee, currency], amount) in paid {
+        let number = |name| state.directory.bank_number(name).ok_or(MISFIT);
+        flows.pay(
+            [number(payer)?, number(payee)?],
+            Currency::new(currency),
+            *amount,
+        );
+    }
+    state.add_flows(&flows);
+    if let Some(day) = &mut state.days.open {
+        Arc::make_mut(day).find_openings(&state.accounts);
+    }
+    Ok(())
 }
 
 fn take_holds(books: &mut IndexedState, reader: &mut Reader<'_>) -> Result<(), Malformed> {
@@ -273,6 +329,7 @@ fn take_records(
     unopened: &mut Vec<u8>,
 ) -> Result<(), Malformed> {
     format::follow(&mut books.state, block).map_err(|_| MISFIT)?;
+    (books.state.time) = (books.state.time).max(block.stamp.map(|it| it.time).unwrap_or_default());
     let (effects, mut encoded) = (&mut Effects::begin(&books.state, 0), Vec::new());
     for leaf in block.records() {
         match record::open(leaf)? {
@@ -298,9 +355,14 @@ fn take_records(
                 let record = ChangeRecord::read(body)?;
                 _ = books.change([(&record.change, record.by)], effects);
             }
+            (Kind::DayClosed, body) => {
+                let seqno = kedge_trust::leaf::seqno(leaf).ok_or(MISFIT)?;
+                day::take_on_trust(&mut books.state, &DayClosed::read(body)?, seqno);
+            }
             _ => {}
         }
     }
+    day::end_block(&mut books.state, block, effects);
     Ok(())
 }
 

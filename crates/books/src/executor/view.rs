@@ -4,6 +4,7 @@
 //! that the oldest of them found there, or the present one if none of them touched it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kedge_trust::merkle::Frontier;
@@ -12,8 +13,10 @@ use kedge_trust::{Checkpoint, Format, Seqno, Time};
 use super::rules::IndexedState;
 use super::{AccountIds, Committed};
 use crate::account::{Account, Origin};
+use crate::calendar::Date;
 use crate::directory::{BankNumber, Directory};
 use crate::effects::{Before, ChannelChange};
+use crate::state::day::Days;
 
 /// The state as of the last committed block.
 #[derive(Clone, Copy)]
@@ -50,6 +53,24 @@ impl<'a> View<'a> {
 
     pub fn directory(&self) -> Arc<Directory> {
         self.borrow_directory().clone()
+    }
+
+    /// The business date, and when it ends. `None` until a block in format 5 has had a time.
+    pub fn day(&self) -> Option<(Date, Time)> {
+        let (date, end) = self.days().open.as_ref()?.date?;
+        Some((date, end.max(self.time())))
+    }
+
+    /// The seqnos among which the closing of `date` lies, if it has had one.
+    pub fn closing_of(&self, date: Date) -> Option<RangeInclusive<Seqno>> {
+        let closed = &self.days().closed;
+        let place = closed.binary_search_by_key(&date, |it| it.date).ok()?;
+        Some(closed[place].leaves.clone())
+    }
+
+    fn days(&self) -> &'a Days {
+        self.before()
+            .map_or(&self.books.state.days, |before| &before.days)
     }
 
     pub fn account_count(&self) -> usize {

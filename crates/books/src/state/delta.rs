@@ -15,9 +15,10 @@ use rayon::prelude::*;
 use super::CHUNK;
 use super::accounts::{AccountNumber, Accounts, Chunk};
 use super::channels::{Channel, Channels};
+use super::day::OpenDay;
 use super::limits::LimitColumn;
 use super::lineage::ListItems;
-use super::{List, State, Trace, links};
+use super::{List, PieceId, State, Trace, links};
 use crate::bits::Bits;
 use crate::directory::{BankNumber, Directory};
 use crate::wire::{self, Malformed, Put, Reader};
@@ -46,6 +47,8 @@ pub struct Delta {
     /// The new links, or from format 3 on the new items of the whole lineage.
     links: Range<usize>,
     limits: Range<usize>,
+    /// The whole piece, from format 5 on.
+    day: Range<usize>,
     /// Those placed, and those ended.
     holds: [Range<usize>; 2],
     /// In order of chunk.
@@ -82,6 +85,10 @@ impl Delta {
             Format::V1 => (0..0, 0..0),
             _ => (part(&mut reader)?, part(&mut reader)?),
         };
+        let day = match format >= Format::V5 {
+            true => part(&mut reader)?,
+            false => 0..0,
+        };
         let mut sections = Vec::new();
         while !reader.is_empty() {
             sections.push(Section {
@@ -105,6 +112,7 @@ impl Delta {
             channels,
             links,
             limits,
+            day,
             holds: holds.map_or([0..0, 0..0], |it| [it.opened, it.balances]),
             sections: sections.into(),
         })
@@ -258,6 +266,8 @@ pub(super) fn apply_all(
     }
     if let Some(last) = deltas.last() {
         (state.format, state.time) = (last.format, last.time);
+        let day = Some(last.part(&last.day)).filter(|day| !day.is_empty());
+        state.days.open = day.map(OpenDay::decode).transpose()?;
     }
     for delta in deltas {
         match delta.format >= Format::V3 {
@@ -278,7 +288,8 @@ pub(super) fn apply_all(
     for delta in deltas {
         (state.holds).apply(delta.holds.each_ref().map(|range| delta.part(range)))?;
     }
-    state.check_holds()
+    state.check_holds()?;
+    state.check_day()
 }
 
 fn apply_to_accounts(
@@ -404,6 +415,9 @@ impl Changed {
                 false => links::encode(&state.links[self.lineage_at_cut[List::Links as usize]..]),
             });
             out.put_long(&self.limits(&state.accounts));
+        }
+        if state.format >= Format::V5 {
+            out.put_long(&state.piece(PieceId::Day).unwrap_or_default());
         }
         out.reserve_exact(sections.iter().map(Vec::len).sum());
         sections

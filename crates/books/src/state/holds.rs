@@ -11,6 +11,7 @@ use kedge_trust::{Hash, Seqno, Time};
 use rayon::prelude::*;
 
 use super::accounts::AccountNumber;
+use super::day::Currency;
 use super::{PieceEntry, PieceId, State};
 use crate::directory::BankNumber;
 use crate::id_key::{IdKey, IdRole};
@@ -29,6 +30,7 @@ pub(crate) struct OpenHold {
     pub from: AccountNumber,
     pub to: AccountNumber,
     pub amount: i64,
+    pub currency: Currency,
     pub banks: HoldBanks,
     /// That of its id.
     pub key: IdKey,
@@ -67,6 +69,7 @@ impl OpenHold {
             from,
             to,
             amount: record.order.amount,
+            currency: Currency::new(record.order.currency),
             banks,
             key: name.key(),
             return_key: (record.order.parts.returns()).map(|it| it.key().to(IdRole::Return)),

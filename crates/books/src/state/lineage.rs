@@ -1,4 +1,4 @@
-//! The lists that grow with every recovery, as format 3 stores them.
+//! The lists that grow with every recovery or business day, as format 3 stores them.
 //!
 //! Each is only ever appended to. So a delta holds just the new items, and the state holds *pages*,
 //! of which only a list's last ever changes. Recoveries then cost space in proportion to their number.
@@ -10,6 +10,7 @@ use kedge_trust::{Format, Link, Record};
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use crate::closing::ClosingPlace;
 use crate::directory::Directory;
 use crate::wire::{self, Malformed, Put, Reader};
 
@@ -28,6 +29,7 @@ pub enum List {
     Opened,
     KeeperLists,
     KeeperSuccessions,
+    Closings,
 }
 
 /// Some consecutive items of one list.
@@ -42,10 +44,11 @@ pub(super) struct ListItems {
 enum Item {
     Link(Link),
     Record(Box<Record>),
+    Closing(ClosingPlace),
 }
 
 impl List {
-    pub(super) const ALL: [Self; 8] = [
+    pub(super) const ALL: [Self; 9] = [
         Self::Links,
         Self::Rosters,
         Self::Successions,
@@ -54,6 +57,7 @@ impl List {
         Self::Opened,
         Self::KeeperLists,
         Self::KeeperSuccessions,
+        Self::Closings,
     ];
 
     pub(super) fn len(self, state: &State) -> usize {
@@ -67,6 +71,7 @@ impl List {
             Self::Opened => records.opened().len(),
             Self::KeeperLists => records.keeper_lists().len(),
             Self::KeeperSuccessions => records.keeper_successions().len(),
+            Self::Closings => state.days.closed.len(),
         }
     }
 
@@ -83,6 +88,7 @@ impl List {
                 Self::Opened => wire::pack(&records.opened()[at]),
                 Self::KeeperLists => wire::pack(&records.keeper_lists()[at]),
                 Self::KeeperSuccessions => wire::pack(&records.keeper_successions()[at]),
+                Self::Closings => wire::pack(&state.days.closed[at]),
             });
         }
         out
@@ -94,6 +100,7 @@ impl List {
                 let link = Link::from_bytes(item).map_err(|_| Malformed(UNREADABLE))?;
                 return Ok(Item::Link(link));
             }
+            Self::Closings => return wire::unpack(item, UNREADABLE).map(Item::Closing),
             Self::Rosters => Record::Roster(wire::unpack(item, UNREADABLE)?),
             Self::Successions => Record::Succession(wire::unpack(item, UNREADABLE)?),
             Self::Policies => Record::Policy(wire::unpack(item, UNREADABLE)?),
@@ -157,6 +164,7 @@ impl State {
             {
                 match item {
                     Item::Link(link) => Arc::make_mut(&mut self.links).push(link),
+                    Item::Closing(place) => Arc::make_mut(&mut self.days.closed).push(place),
                     Item::Record(record) => {
                         let directory = Arc::make_mut(&mut self.directory);
                         Arc::make_mut(&mut directory.lineage).push_stored(*record);
@@ -199,7 +207,7 @@ impl ListItems {
     pub fn links(&self) -> impl Iterator<Item = &Link> {
         self.items.iter().filter_map(|item| match item {
             Item::Link(link) => Some(link),
-            Item::Record(_) => None,
+            Item::Record(_) | Item::Closing(_) => None,
         })
     }
 }

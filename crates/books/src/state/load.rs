@@ -11,6 +11,7 @@ use kedge_trust::{Format, Hash, Link, ProvenEvidence, Seqno, Time};
 
 use super::accounts::{BalanceColumn, Chunk};
 use super::channels::Bucket;
+use super::day::OpenDay;
 use super::holds::Pile;
 use super::limits::LimitColumn;
 use super::lineage::ListItems;
@@ -38,6 +39,7 @@ enum Content {
     Limits(u32, LimitColumn),
     Lineage(ListItems),
     Holds(u8, Pile),
+    Day(Arc<OpenDay>),
 }
 
 impl Piece {
@@ -67,6 +69,7 @@ impl Piece {
                 Content::Lineage(ListItems::of_page(list, page, &bytes)?)
             }
             PieceId::Limits(index) => Content::Limits(index, LimitColumn::from_piece(&bytes)?),
+            PieceId::Day => Content::Day(OpenDay::decode(&bytes)?),
             PieceId::Holds(pile) => Content::Holds(pile, Pile::from_piece(pile, &bytes)?),
         };
         Ok(Self {
@@ -138,6 +141,7 @@ impl Unverified {
                 Content::Clock(clock) => (state.format, state.time) = clock,
                 Content::Lineage(page) => pages.push(page),
                 Content::Holds(number, pile) => state.holds.set_pile(number, pile),
+                Content::Day(day) => state.days.open = Some(day),
                 Content::Links(links) => state.links = links,
                 Content::Limits(index, limits) => {
                     chunks.get_mut(index as usize).ok_or(INCOMPLETE)?.limits = limits;
@@ -151,6 +155,7 @@ impl Unverified {
         state.append(pages)?;
         state.accounts.check_dense()?;
         state.check_holds()?;
+        state.check_day()?;
         Ok(Self(state))
     }
 

@@ -5,6 +5,7 @@
 
 pub(crate) mod accounts;
 pub(crate) mod channels;
+pub(crate) mod day;
 pub(crate) mod delta;
 pub(crate) mod holds;
 pub(crate) mod limits;
@@ -35,6 +36,7 @@ pub use self::trace::Trace;
 
 use self::accounts::Accounts;
 use self::channels::Channels;
+use self::day::Days;
 use self::holds::Holds;
 use crate::directory::{BankNumber, Directory};
 use crate::wire::{self, Malformed};
@@ -59,7 +61,7 @@ pub enum StateError {
     },
 }
 
-/// Accounts, channels, open holds, the directory and the tree's frontier.
+/// Accounts, channels, open holds, the business day, the directory and the tree's frontier.
 ///
 /// A clone shares the accounts' terms, which are most of the bytes, and copies the balances.
 #[derive(Clone)]
@@ -73,6 +75,7 @@ pub struct State {
     pub(crate) accounts: Accounts,
     pub(crate) channels: Channels,
     pub(crate) holds: Holds,
+    pub(crate) days: Days,
 }
 
 impl State {
@@ -92,6 +95,7 @@ impl State {
             accounts: Accounts::default(),
             channels: Channels::default(),
             holds: Holds::default(),
+            days: Days::default(),
         };
         state.turn_on(format);
         state
@@ -154,7 +158,12 @@ impl State {
     /// Lists the pieces, hashing in parallel those that changed since the last call.
     pub fn outline(&mut self) -> Outline {
         let limits = (0..self.accounts.chunks.len() as u32).map(PieceId::Limits);
-        let small = [PieceId::Directory, PieceId::Clock, PieceId::Links];
+        let small = [
+            PieceId::Directory,
+            PieceId::Clock,
+            PieceId::Links,
+            PieceId::Day,
+        ];
         let pages = self
             .pages()
             .map(|(list, page)| PieceId::Lineage(list, page));
@@ -220,6 +229,7 @@ impl State {
             PieceId::Links => links::encode(&self.links).into(),
             PieceId::Limits(index) if chunk(index)?.limits.is_empty() => return None,
             PieceId::Limits(index) => chunk(index)?.limits.encode().into(),
+            PieceId::Day => wire::pack(self.days.open.as_ref()?).into(),
             PieceId::Holds(pile) => Some(self.holds.piece(pile))
                 .filter(|it| !it.is_empty())?
                 .into(),

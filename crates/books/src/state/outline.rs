@@ -30,6 +30,8 @@ pub enum PieceId {
     Lineage(List, u32),
     /// A pile of open holds, unless it is empty.
     Holds(u8),
+    /// The business day so far, from format 5 on.
+    Day,
 }
 
 /// What an [`Outline`] says about one piece.

@@ -13,6 +13,7 @@ use kedge_trust::{Format, Hash, Link, Seqno};
 use super::CHUNK;
 use super::accounts::{BalanceColumn, Chunk};
 use super::channels::Bucket;
+use super::day::OpenDay;
 use super::holds::{PILES, Pile};
 use super::limits::LimitColumn;
 use super::lineage::ListItems;
@@ -35,6 +36,8 @@ pub enum Part {
     Channels(u16),
     /// The balances and limits of a chunk of accounts, and its terms until it is full.
     Chunk(u32),
+    /// The business day so far, from format 5 on.
+    Day,
     /// A pile of open holds. It is no part until it first holds any.
     Holds(u8),
     /// A page of the lineage, from format 3 on.
@@ -49,12 +52,14 @@ impl Part {
             Self::Directory => 1,
             Self::Channels(bank) => 2 + u64::from(bank),
             Self::Chunk(index) => Self::FIRST_CHUNK + u64::from(index),
+            Self::Day => Self::DAY,
             Self::Holds(pile) => Self::FIRST_PILE + u64::from(pile),
             Self::Page(list, page) => (Self::FIRST_LIST + list as u64) << 32 | u64::from(page),
         }
     }
 
     const FIRST_CHUNK: u64 = 2 + 1024;
+    const DAY: u64 = Self::FIRST_PILE - 1;
     const FIRST_PILE: u64 = (Self::FIRST_LIST << 32) - PILES as u64;
     const FIRST_LIST: u64 = 2;
 
@@ -67,6 +72,7 @@ impl Part {
                 let list = List::ALL.get(((number >> 32) - Self::FIRST_LIST) as usize)?;
                 Self::Page(*list, number as u32)
             }
+            Self::DAY => Self::Day,
             Self::FIRST_PILE.. => Self::Holds((number - Self::FIRST_PILE) as u8),
             _ => Self::Chunk((number - Self::FIRST_CHUNK).try_into().ok()?),
         })
@@ -84,6 +90,7 @@ impl State {
         (links.into_iter().chain([Part::Directory]))
             .chain(banks.map(|bank| Part::Channels(bank.0)))
             .chain((0..self.accounts.chunks.len() as u32).map(Part::Chunk))
+            .chain(self.days.open.as_ref().map(|_| Part::Day))
             .chain(self.holds.piles().map(Part::Holds))
             .chain(self.pages().map(|(list, page)| Part::Page(list, page)))
     }
@@ -101,6 +108,7 @@ impl State {
             Part::Directory => self.directory.encode(self.format),
             Part::Page(list, page) => self.page(list, page).expect("it is one of the parts"),
             Part::Channels(bank) => self.channels.buckets[&BankNumber(bank)].encode(),
+            Part::Day => wire::pack(self.days.open.as_ref().expect("it is one of the parts")),
             Part::Holds(pile) => self.holds.piece(pile),
             Part::Chunk(index) => encode_chunk(&self.accounts.chunks[index as usize]),
         });
@@ -162,6 +170,7 @@ pub struct Slice {
     directory: Option<Arc<Directory>>,
     channels: Vec<(BankNumber, Bucket)>,
     chunks: Vec<(u32, Chunk)>,
+    day: Option<Arc<OpenDay>>,
     piles: Vec<(u8, Pile)>,
     pages: Vec<ListItems>,
 }
@@ -175,6 +184,7 @@ impl Slice {
             directory: None,
             channels: Vec::new(),
             chunks: Vec::new(),
+            day: None,
             piles: Vec::new(),
             pages: Vec::new(),
         };
@@ -190,6 +200,7 @@ impl Slice {
                     (slice.channels).push((BankNumber(bank), Bucket::from_piece(body)?));
                 }
                 Part::Page(list, page) => slice.pages.push(ListItems::of_page(list, page, body)?),
+                Part::Day => slice.day = Some(OpenDay::decode(body)?),
                 Part::Holds(pile) => slice.piles.push((pile, Pile::from_piece(pile, body)?)),
                 Part::Chunk(index) => slice.chunks.push((index, decode_chunk(body)?)),
             }
@@ -295,6 +306,7 @@ impl Unverified {
             pages.extend(slice.pages);
             state.links = slice.links.unwrap_or(state.links);
             (slice.directory.into_iter()).for_each(|stored| state.take_directory(stored));
+            state.days.open = slice.day.or(state.days.open);
             state.channels.buckets.extend(slice.channels);
             for (number, pile) in slice.piles {
                 state.holds.set_pile(number, pile);

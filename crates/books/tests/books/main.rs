@@ -3,6 +3,7 @@
 mod bad_bytes;
 mod blocks;
 mod controls;
+mod days;
 mod directory;
 mod formats;
 mod golden;

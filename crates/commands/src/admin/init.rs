@@ -209,6 +209,7 @@ pub fn admissions(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Ve
     changes.extend((operator.nodes()).filter_map(|node| operator.site_change(&node.name)));
     changes.extend(cluster.banks_follow.map(Change::BanksFollow));
     changes.extend(cluster.recover_after.map(|it| it.change()));
+    changes.extend(cluster.day_ends());
     changes.extend(cluster.credit_caps.iter().flatten().map(|it| it.change()));
     Ok(changes)
 }

@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use kedge_books::Change;
-use kedge_node::config::{OperatorConfig, RecoverAfter};
+use kedge_node::config::{OperatorConfig, RecoverAfter, TimeOfDay};
 use toml_edit::{DocumentMut, Item, Table, Value, value};
 
 use super::folder::Folder;
@@ -46,6 +46,10 @@ fn follow(document: &mut DocumentMut, change: &Change) {
                 "recover_after",
                 RecoverAfter(millis.map(u32::from)).to_string(),
             );
+        }
+        Change::DayEnds(rule) => {
+            set(document, "day_ends", TimeOfDay(rule.minute).to_string());
+            set(document, "time_zone", &rule.zone);
         }
         Change::OperatorsNeeded(needed) => {
             let needed = i64::from(*needed);

@@ -5,6 +5,7 @@ mod apply;
 mod banks;
 mod changes;
 pub mod connection;
+pub mod day;
 mod decide;
 mod follow;
 mod gateway;
@@ -52,6 +53,8 @@ pub enum Command {
     Accounts(accounts::Accounts),
     /// Show an account's opening balance, each movement, and its closing balance
     Statement(statement::Statement),
+    /// Show the business date and when it ends; close it, put it off, or report on a closed one
+    Day(Box<day::Day>),
     /// List transactions in ledger order
     Transactions(transactions::Transactions),
     /// Show one transaction
@@ -83,7 +86,7 @@ pub enum Command {
     /// Add and remove keepers (operator)
     #[command(subcommand)]
     Keeper(keepers::Keeper),
-    /// Show or change the sites, the rules for recoveries and the caps on credit (operator)
+    /// Show or change the sites, the rules for recoveries, the caps on credit and the day's end (operator)
     Policy(policy::Policy),
     /// Admit and revoke mirrors (operator)
     #[command(subcommand)]
@@ -105,6 +108,7 @@ impl Command {
                 Self::Acknowledge(command) => command.run(out).await,
                 Self::Follow(command) => command.run(out).await,
                 Self::Statement(command) => command.run(out).await,
+                Self::Day(command) => command.run(out).await,
                 Self::Pay(command) => command.run(out).await,
                 Self::Payment(command) => command.run(out).await,
                 Self::Decide(command) => command.run(out).await,

@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use kedge_client::Change;
 use kedge_client::wire::Listing;
-use kedge_node::config::RecoverAfter;
+use kedge_node::config::{RecoverAfter, TimeOfDay, TimeZone, day_rule};
 use kedge_trust::{BanksFollow, Epoch};
 use serde_json::json;
 
@@ -25,6 +25,12 @@ pub struct Policy {
     /// Recover with nobody acting, once the keepers have missed a leader this long, as in 1s; or off
     #[arg(long, value_name = "TIME")]
     recover_after: Option<RecoverAfter>,
+    /// The time of day at which each business date ends. If today's has passed, today closes at once
+    #[arg(long, value_name = "HH:MM")]
+    day_ends: Option<TimeOfDay>,
+    /// The zone of that time: a name such as Europe/Berlin, or a POSIX rule
+    #[arg(long, value_name = "ZONE")]
+    time_zone: Option<TimeZone>,
     /// The most credit that one bank, or each, may have in a currency, in minor units; or off
     #[arg(long, value_name = "[BANK:]CURRENCY=AMOUNT", value_parser = credit_cap)]
     credit_cap: Vec<Change>,
@@ -67,6 +73,15 @@ impl Policy {
         changes.extend(self.forget_ids_after);
         changes.extend(self.recover_after.map(RecoverAfter::change));
         changes.extend(self.credit_cap);
+        if self.day_ends.is_some() || self.time_zone.is_some() {
+            let now = changer.connection.client()?.directory().await?.day_rule;
+            let rule = day_rule(
+                now.unwrap_or_default(),
+                self.day_ends,
+                self.time_zone.as_ref(),
+            );
+            changes.extend(rule.map(Change::DayEnds));
+        }
         let released = self.release_holds.map(Epoch);
         changes.extend(released.map(|epoch| Change::ReleaseHolds { epoch }));
         if !changes.is_empty() {
@@ -86,6 +101,9 @@ fn show(now: &Listing, out: Output) -> anyhow::Result<()> {
         "banks_follow = \"{}\"\noperators_needed = {}\nrecover_after = \"{recover_after}\"",
         now.banks_follow, now.operators_needed
     );
+    let day = now.day_rule.clone().unwrap_or_default();
+    let day_ends = TimeOfDay(day.minute);
+    text += &format!("\nday_ends = \"{day_ends}\"\ntime_zone = {:?}", day.zone);
     for (node, site) in &now.sites {
         text += &format!("\n{node:?} stands in {site:?}");
     }
@@ -100,6 +118,8 @@ fn show(now: &Listing, out: Output) -> anyhow::Result<()> {
         "banks_follow": now.banks_follow,
         "operators_needed": now.operators_needed,
         "recover_after": recover_after,
+        "day_ends": day_ends,
+        "time_zone": day.zone,
         "credit_caps": now.credit_caps,
         "sites": now.sites,
         "version": now.version,

@@ -20,7 +20,9 @@ pub use command::Command;
 pub use import::Source;
 use kedge_books::{Change, Member};
 use kedge_client::{Client, Settings};
-use kedge_node::config::{CapSetting, ClusterConfig, Machine, NodeRole, RecoverAfter};
+use kedge_node::config::{
+    CapSetting, ClusterConfig, Machine, NodeRole, RecoverAfter, TimeOfDay, TimeZone,
+};
 use kedge_trust::{BanksFollow, Code};
 pub use listing::{Listing, Node};
 pub use process::Launch;
@@ -45,6 +47,12 @@ pub struct Shape {
     /// Recover with nobody acting, once the keepers have missed a leader this long [default: off]
     #[arg(long, value_name = "TIME")]
     pub recover_after: Option<RecoverAfter>,
+    /// The time of day at which each business date ends [default: 24:00]
+    #[arg(long, value_name = "HH:MM")]
+    pub day_ends: Option<TimeOfDay>,
+    /// The zone of that time, such as Europe/Berlin [default: UTC]
+    #[arg(long, value_name = "ZONE")]
+    pub time_zone: Option<TimeZone>,
     /// The site of each replica, then of each spare; the last one named has all the rest
     #[arg(long, value_name = "SITE", value_delimiter = ',')]
     pub sites: Vec<String>,
@@ -107,6 +115,8 @@ impl Default for Shape {
             spares: 0,
             keepers: None,
             recover_after: None,
+            day_ends: None,
+            time_zone: None,
             sites: Vec::new(),
             banks_follow: None,
             mirrors: 0,
@@ -266,6 +276,8 @@ impl Cluster {
             without_keepers: false,
             own_keepers: false,
             recover_after: shape.recover_after,
+            day_ends: shape.day_ends,
+            time_zone: shape.time_zone.clone(),
             credit_caps: Some(shape.credit_cap.clone()).filter(|caps| !caps.is_empty()),
             replicas: machines(NodeRole::Replica, shape.replicas),
             spares: machines(NodeRole::Spare, shape.spares),

@@ -1,15 +1,17 @@
-//! `kedge verify`: what one snapshot or receipt proves under an anchor, with no ledger at hand.
+//! `kedge verify`: what one snapshot, receipt or day's report proves under an anchor, with no ledger at hand.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use kedge_books::Transaction;
+use kedge_books::{ClosedDay, Transaction};
+use kedge_client::wire::{ProvenDay, from_json};
 use kedge_restore::{Candidate, Loss, verify_receipt};
 use kedge_store::snapshot::SnapshotFile;
-use kedge_trust::{Anchor, Chain, Code, Receipt, Sidecar};
+use kedge_trust::{Anchor, Chain, Code, Error, Fingerprint, Receipt, Sidecar};
 use serde_json::json;
 
 use crate::admin::folder::{anchor_in, read_at_most};
+use crate::client::day;
 use crate::output::{Output, Refusal};
 
 #[derive(clap::Args)]
@@ -20,7 +22,7 @@ pub struct Arguments {
     /// The chain for a receipt that an earlier identity signed; a snapshot's is found beside it
     #[arg(long, value_name = "FILE")]
     chain: Option<PathBuf>,
-    /// A snapshot or a receipt
+    /// A snapshot, a receipt, or a report from `kedge day report --out`
     file: PathBuf,
 }
 
@@ -39,6 +41,9 @@ impl Arguments {
             return snapshot(&self.file, &anchor, chain, out);
         }
         let does_not_verify = || format!("{} does not verify", self.file.display());
+        if bytes.starts_with(b"{") {
+            return closing(&self.file, &anchor, out).with_context(does_not_verify);
+        }
         let receipt = Receipt::from_bytes(&bytes).with_context(does_not_verify)?;
         let losses = losses_since(&receipt, &anchor, chain.as_ref());
         let proven = verify_receipt(&receipt, &anchor, chain).with_context(does_not_verify)?;
@@ -63,6 +68,44 @@ impl Arguments {
         });
         out.print(&proved, with_losses(text, &losses))
     }
+}
+
+fn closing(path: &Path, anchor: &Anchor, out: Output) -> anyhow::Result<()> {
+    /// A `Value` has no room for totals of 128 bits.
+    #[derive(serde::Serialize)]
+    struct Proved<'a> {
+        verified: bool,
+        kind: &'a str,
+        identity: Fingerprint,
+        closing: &'a ClosedDay,
+    }
+    let file = from_json::<ProvenDay>(&read_at_most(path, ProvenDay::MAX_LEN)?);
+    let file = file.map_err(|why| Error::ReceiptInvalid(why.to_string()))?;
+    let (identity, date) = (anchor.fingerprint(), file.closing.date);
+    let closing = &file.verify(anchor).map_err(|error| match error {
+        Error::ChainMissing { signer, .. } => Refusal::new(
+            error.code(),
+            format!(
+                "it is signed by identity {signer}, and not by {identity}. After a recovery, save it \
+                 again with `kedge day report {date} --out FILE`"
+            ),
+        ),
+        error => Refusal::new(error.code(), error.to_string()),
+    })?;
+    let text = format!(
+        "Verified: the ledger of identity {identity} has this closing, with no other position of these banks.\n{}",
+        day::table(closing)
+    );
+    let (verified, kind) = (true, "day");
+    out.print(
+        &Proved {
+            verified,
+            kind,
+            identity,
+            closing,
+        },
+        text,
+    )
 }
 
 fn snapshot(

@@ -12,8 +12,8 @@ use kedge_trust::{BanksFollow, KeeperList};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CapSetting, ConfigError, NodeRole, RecoverAfter, Settings, check_aliases, check_url, load,
-    settle_archive,
+    CapSetting, ConfigError, NodeRole, RecoverAfter, Settings, TimeOfDay, TimeZone, check_aliases,
+    check_url, day_rule, load, settle_archive,
 };
 
 const MAX_NAME_BYTES: usize = 64;
@@ -46,6 +46,9 @@ pub struct ClusterConfig {
     pub own_keepers: bool,
     /// How long the keepers must miss a leader before the service recovers by itself.
     pub recover_after: Option<RecoverAfter>,
+    /// When each business date ends, and by which zone's clock. By default, at midnight in UTC.
+    pub day_ends: Option<TimeOfDay>,
+    pub time_zone: Option<TimeZone>,
     pub credit_caps: Option<Vec<CapSetting>>,
     #[serde(default)]
     pub replicas: Vec<Machine>,
@@ -106,9 +109,15 @@ impl ClusterConfig {
                 .map(|it| Change::OperatorsNeeded(it.get())),
             self.banks_follow.map(Change::BanksFollow),
             self.recover_after.map(RecoverAfter::change),
+            self.day_ends(),
         ];
         let caps = self.credit_caps.iter().flatten().map(CapSetting::change);
         settings.into_iter().flatten().chain(caps)
+    }
+
+    /// The rule of the business day, if the file gives either half of it.
+    pub fn day_ends(&self) -> Option<Change> {
+        day_rule(Default::default(), self.day_ends, self.time_zone.as_ref()).map(Change::DayEnds)
     }
 
     pub fn machines(&self) -> impl Iterator<Item = (NodeRole, &Machine)> {

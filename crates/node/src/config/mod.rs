@@ -5,6 +5,7 @@
 //! A setting that is not known is an error, and a relative path starts at the file that holds it.
 
 mod cluster;
+mod day;
 mod leader_timeout;
 mod node;
 mod operator;
@@ -14,6 +15,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 pub use cluster::{ClusterConfig, Machine};
+pub use day::{TimeOfDay, TimeZone, day_rule};
 pub use leader_timeout::LeaderTimeout;
 pub use node::{NodeConfig, NodeRole};
 pub use operator::OperatorConfig;

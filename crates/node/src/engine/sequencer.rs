@@ -164,6 +164,7 @@ struct Tip {
     directory: Arc<Directory>,
     time: Time,
     next_expiry: Option<Time>,
+    next_closing: Option<Time>,
 }
 
 impl Tip {
@@ -176,7 +177,14 @@ impl Tip {
             directory: state.directory().clone(),
             time: state.time(),
             next_expiry,
+            next_closing: machine.executor.next_closing(),
         })
+    }
+
+    /// Whether the next block would begin with the closing of a business day.
+    fn ends_day(&self, core: &Core) -> bool {
+        let now = || core.time_after(self.time, self.next_expiry.is_some());
+        (self.next_closing).is_some_and(|due| due <= self.time.max(now()))
     }
 
     fn has_late_hold(&self, core: &Core) -> bool {
@@ -304,6 +312,7 @@ async fn lead(
             () = sleep(if is_unsigned { IDLE } else { POLL_INTERVAL }) => match is_unsigned {
                 true => None,
                 false if has_room && tip.has_late_hold(&engine.core) => None,
+                false if has_room && tip.ends_day(&engine.core) => None,
                 false if engine.is_leading() => continue,
                 false => return None,
             },

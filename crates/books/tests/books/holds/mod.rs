@@ -2,7 +2,7 @@
 
 mod model;
 mod paths;
-mod seeded;
+pub mod seeded;
 mod stories;
 
 use kedge_books::*;

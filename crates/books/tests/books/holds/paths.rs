@@ -1,4 +1,4 @@
-//! Every way to a state gives one digest, with holds open across cuts and recoveries.
+//! Every way to a state gives one digest, with holds open and days closing across cuts and recoveries.
 
 use bytes::Bytes;
 use kedge_books::*;
@@ -17,8 +17,8 @@ struct Segment {
 }
 
 /// A random ledger, executed in order and cut at random.
-fn segments(seed: u64, rng: &mut StdRng) -> Vec<Segment> {
-    let mut leader = Run::of(seed, 300).leader;
+fn segments(run: Run, rng: &mut StdRng) -> Vec<Segment> {
+    let mut leader = run.leader;
     let (mut follower, mut shadow) = (Executor::new(State::empty()), Shadow::new(State::empty()));
     let segment = |blocks: &[Block]| {
         let before = shadow.state().clone();
@@ -72,9 +72,12 @@ fn by_slices(all: &[Segment], run: &[Segment], rng: &mut StdRng) -> Unverified {
 #[test]
 fn executing_tallies_deltas_pieces_and_slices_reach_one_digest_and_go_on_alike() {
     let (mut cuts, mut with_holds) = (0, 0);
-    for seed in 100..120 {
+    for seed in 100..140 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let all = segments(seed, rng);
+        let all = segments(
+            if seed < 120 { Run::of } else { Run::with_days }(seed, 300),
+            rng,
+        );
         for (at, [last, next]) in all.array_windows().enumerate() {
             let run = &all[rng.random_range(at.saturating_sub(6)..=at)..=at];
             let (end, evidence) = (last.after.frontier(), proven(&last.evidence));
@@ -107,7 +110,7 @@ fn executing_tallies_deltas_pieces_and_slices_reach_one_digest_and_go_on_alike()
         }
     }
     assert!(
-        with_holds > 100,
+        with_holds > 200,
         "{with_holds} of {cuts} cuts had open holds"
     );
 }
@@ -134,7 +137,7 @@ fn is_leaders_word(payment: &RecordedPayment, forged: &RecordedPayment) -> bool 
 #[test]
 fn no_other_outcome_of_a_hold_an_ending_or_a_member_of_a_group_is_replayed() {
     let (rng, mut tried) = (&mut StdRng::seed_from_u64(7), 0);
-    for segment in segments(7, rng) {
+    for segment in segments(Run::of(7, 300), rng) {
         for (at, block) in segment.blocks.iter().enumerate() {
             for (record, code) in block
                 .records()

@@ -42,8 +42,32 @@ fn silent(request: Request, change: impl FnOnce(&mut Model) + 'static) -> Step {
 impl Run {
     /// Executes and commits that many blocks, comparing every answer and account with the model.
     pub fn of(seed: u64, blocks: usize) -> Self {
+        Self::beginning_in(Format::V4, seed).run(blocks)
+    }
+
+    /// The same in format 5, to which every other seed upgrades on the way.
+    pub fn with_days(seed: u64, blocks: usize) -> Self {
+        if seed.is_multiple_of(2) {
+            return Self::beginning_in(Format::V5, seed).run(blocks);
+        }
+        let mut run = Self::of(seed, blocks / 3);
+        let links = run.leader.executor.state().links().to_vec();
+        run.execute(vec![silent(Request::Upgrade(Format::V5, links), |_| {})]);
+        run.commit(1);
+        run.run(blocks - blocks / 3)
+    }
+
+    fn run(mut self, blocks: usize) -> Self {
+        for _ in 0..blocks {
+            self.turn();
+        }
+        self.commit(self.before.len());
+        self
+    }
+
+    fn beginning_in(format: Format, seed: u64) -> Self {
         println!("seed {seed}");
-        let (mut leader, mut model) = (Leader::empty_in(Format::V4), Model::default());
+        let (mut leader, mut model) = (Leader::empty_in(format), Model::default());
         let (ledger, key) = (signer().ledger, signer().key.public());
         let banks = (1..).zip(BANKS).map(|(key, name)| add_bank(name, key));
         leader.commit(&[
@@ -65,7 +89,7 @@ impl Run {
                 },
             );
         }
-        let mut run = Self {
+        Self {
             rng: StdRng::seed_from_u64(seed),
             leader,
             model,
@@ -74,12 +98,7 @@ impl Run {
             sent: Vec::new(),
             epoch: 0,
             seen: BTreeSet::new(),
-        };
-        for _ in 0..blocks {
-            run.turn();
         }
-        run.commit(run.before.len());
-        run
     }
 
     fn turn(&mut self) {
@@ -90,9 +109,15 @@ impl Run {
                 self.model = self.before.pop_back().unwrap();
             }
             _ => {
-                let steps = (0..self.rng.random_range(1..4))
-                    .map(|_| self.step())
-                    .collect();
+                let count = self.rng.random_range(1..4);
+                let mut steps = Vec::from_iter((0..count).map(|_| self.step()));
+                if let Some(today) = self.leader.executor.committed().day() {
+                    steps.extend(self.word_on(today));
+                }
+                if self.leader.executor.state().format() >= Format::V5 {
+                    // No bank's request follows a change in its block.
+                    steps.sort_by_key(|(request, _)| matches!(request, Request::Changes(_)));
+                }
                 self.execute(steps);
             }
         }
@@ -108,6 +133,21 @@ impl Run {
             *sums.entry(terms.currency).or_insert(0) += i128::from(shown.balance);
         }
         assert!(sums.values().all(|sum| *sum == 0));
+    }
+
+    /// Now and then, what an operator says about the business day.
+    fn word_on(&mut self, (date, end): (Date, Time)) -> Option<Step> {
+        let until = Time::from_millis(end.millis() + self.pick(&[1, 3_600_000]));
+        let change = match self.rng.random_range(0..80) {
+            0 => Change::CloseDay { date },
+            1 => Change::PostponeDay { date, until },
+            2 => Change::DayEnds(DayRule {
+                minute: self.rng.random_range(1..=DayRule::MIDNIGHT),
+                ..DayRule::default()
+            }),
+            _ => return None,
+        };
+        Some(silent(Request::Changes(vec![change]), |_| {}))
     }
 
     fn recover(&mut self) {

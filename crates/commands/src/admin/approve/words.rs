@@ -176,6 +176,17 @@ fn change(change: &Change, proposal: &Proposal) -> String {
             });
             format!("let the frozen account {account:?} pay and be paid again, {when}")
         }
+        Change::DayEnds(rule) => format!(
+            "end each business date, today's too, at {:?}, by the zone's rule {:?}",
+            rule.to_string(),
+            rule.posix
+        ),
+        Change::PostponeDay { date, until } => {
+            format!("keep the business date {date} open until {until}")
+        }
+        Change::CloseDay { date } => {
+            format!("close the business date {date} now, which moves the date ahead for good")
+        }
         Change::BanksFollow(which) => format!("have banks follow {which} recoveries by themselves"),
         Change::OperatorsNeeded(needed) => {
             format!("from then on, need {needed} operators' approval")

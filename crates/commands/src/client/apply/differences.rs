@@ -236,6 +236,9 @@ fn present_value(setting: &Change, now: &Listing) -> Option<String> {
         Change::SnapshotEvery(every) => unless_same(Some(now.snapshot_every), Some(*every)),
         Change::OperatorsNeeded(needed) => unless_same(Some(now.operators_needed), Some(*needed)),
         Change::BanksFollow(which) => unless_same(Some(now.banks_follow), Some(*which)),
+        Change::DayEnds(rule) => {
+            unless_same(Some(&now.day_rule.clone().unwrap_or_default()), Some(rule))
+        }
         Change::RecoverAfter(millis) => unless_same(
             Some(RecoverAfter(now.recover_after_ms)),
             Some(RecoverAfter(millis.map(u32::from))),

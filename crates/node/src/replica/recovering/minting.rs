@@ -135,6 +135,7 @@ fn uninherited(old: &Directory, own: &[Change]) -> impl Iterator<Item = Change> 
     let defaults = [
         Change::BanksFollow(BanksFollow::default()),
         Change::ForgetIdsAfter(None),
+        Change::DayEnds(Default::default()),
     ];
     let alters = |change: &Change| old.clone().apply(change) == Ok(true);
     spares
