@@ -8,6 +8,7 @@ from functools import partial
 import pytest
 
 from kedge import Halted, OutcomeUnknown, Payment, Unavailable
+from kedge.transport import Link, Response
 from rigs.bank_programs import (
     APPROVALS,
     PAY,
@@ -173,6 +174,25 @@ def test_a_halt_dates_a_loss_that_took_the_folders_first_checkpoint(site, servic
     service.pay(100)
     service.pay(1, "shows that those were committed")
     go_back_to(service, image_of(service, site.dir / "backup"))
+    assert expect_a_halt_before(desk, kept + 1) == 512
+
+
+def test_a_halt_dates_a_loss_although_the_folders_first_proof_failed(site, service, monkeypatch):
+    def refuse_once(link, path, *words, **more):
+        if path.startswith("/v1/checkpoint?from=") and refusals:
+            return refusals.pop()
+        return send(link, path, *words, **more)
+
+    send, refusals = Link.send, [Response(503, b'{"error": {"code": "no_leader", "message": ""}}')]
+    service.pay(600)
+    backup = image_of(service, site.dir / "backup")
+    kept = service.seqno
+    service.pay(300)
+    monkeypatch.setattr(Link, "send", refuse_once)
+    # Of its two first proofs, this refuses the one that reaches as far as 512.
+    with (desk := Desk(service, site.dir / "desk")).client() as bank:
+        require(pays(bank) == "settled" and not refusals, "no payment")
+    go_back_to(service, backup)
     assert expect_a_halt_before(desk, kept + 1) == 512
 
 

@@ -17,3 +17,6 @@ Taking the recovery's word instead would hide a rollback before the loss from a 
 **Cost.** One or two more requests at a folder's first call, and after each acceptance.
 
 **Test.** `test_a_halt_dates_a_loss_that_took_the_folders_first_checkpoint`, and `test_a_halt_dates_a_loss_that_spans_a_power_of_two`.
+
+**If that request failed.** The client went on without the roots, and never asked again. So one 503 in an election had a later loss dated from seqno 0. That failure now fails the check of the
+connection, which is repeated like any other. Only `history_unread` is passed over, since no payment waits for the archive. Tests: `test_a_halt_dates_a_loss_although_the_folders_first_proof_failed`, and `a_new_folder_asks_again_for_the_roots_that_would_date_a_loss`.

@@ -157,13 +157,19 @@ def before(ask: Ask, anchor: Anchor, first: int) -> list[Checkpoint]:
 
     One proof reaches back only to the last power of two. If that is near, a loss may well take it
     too, so a second proof begins just before it.
+
+    Fails only if the node may yet answer. The caller must then ask again before it stores `first`,
+    since it never will afterwards, and would date any loss of that checkpoint from seqno 0.
     """
     found: list[Checkpoint] = []
     if last := next((it for it in range(first - 1, 0, -1) if it.bit_count() > 1), None):
         further = (1 << last.bit_length() - 1) - 1
         for old in [last, further] if further > 1 and last - further <= NEAR else [last]:
-            with suppress(Answered, NotSent, Halted):
-                response = ask(f"/v1/checkpoint?from={old}")
+            response = ask(f"/v1/checkpoint?from={old}")
+            # No first payment waits for the archive.
+            if response.code in ("history_unread", "history_diverged", "bad_request", *FOR_GOOD):
+                continue
+            with suppress(Halted):
                 newest = signed_in(response, anchor)
                 found += prefixes(newest, old, response.json().get("proof", []))
     return found

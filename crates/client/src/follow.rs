@@ -124,9 +124,8 @@ async fn check_once(
     // Without this, a bank that is told nothing more before a disaster could not follow.
     let is_first = !held.is_answered && (rank == Rank::Replica || held.checkpoints.is_empty());
     let first = proved.newest.filter(|_| is_first);
-    if let Some(first) = first.filter(|_| held.checkpoints.is_empty())
-        && let Some(earlier) = lead.before(&node, first.seqno).await
-    {
+    if let Some(first) = first.filter(|_| held.checkpoints.is_empty()) {
+        let earlier = lead.before(&node, first.seqno).await?;
         trust.note_before_first(earlier).await;
     }
     let unread = proved.owed.first().map(|owed| owed.seqno);

@@ -8,10 +8,10 @@ use std::fmt;
 
 use futures::future::join_all;
 use kedge_trust::merkle::prefixes;
-use kedge_trust::{Checkpoint, Halt, Seqno};
+use kedge_trust::{Checkpoint, Code, Halt, Seqno};
 
 use crate::prove::Answer;
-use crate::{Lead, Node, Stop, is_for_good};
+use crate::{Lead, Node, Refused, Stop, is_for_good};
 
 /// A proof from further back than this might wait for the archive, and with it a first payment.
 const NEAR: u64 = 1 << 20;
@@ -52,23 +52,44 @@ impl Lead {
     ///
     /// One proof reaches back only to the last power of two. If that is near, a loss may well take
     /// it too, so a second proof begins just before it.
-    pub async fn before<N: Node>(&self, node: &N, first: Seqno) -> Option<Vec<Checkpoint>> {
-        let from = (1..first.0).rfind(|it| !it.is_power_of_two())?;
+    ///
+    /// Fails only if the node may yet answer. The caller must then ask again before it stores `first`, since it
+    /// never will afterwards, and would date any loss of that checkpoint from seqno 0.
+    pub async fn before<N: Node>(
+        &self,
+        node: &N,
+        first: Seqno,
+    ) -> Result<Vec<Checkpoint>, N::Error> {
+        let Some(from) = (1..first.0).rfind(|it| !it.is_power_of_two()) else {
+            return Ok(Vec::new());
+        };
         let further = Some((1 << from.ilog2()) - 1).filter(|it| *it > 1 && from - it <= NEAR);
         let proofs = further.into_iter().chain([from]);
         let all = join_all(proofs.map(|from| self.prefixes(node, from))).await;
-        Some(all.into_iter().flatten().flatten().collect())
+        Ok(Result::<Vec<_>, _>::from_iter(all)?.concat())
     }
 
-    async fn prefixes<N: Node>(&self, node: &N, from: u64) -> Option<Vec<Checkpoint>> {
-        let answer = node.checkpoint(Some(Seqno(from))).await.ok()?;
-        let newest = self.verified::<()>(&answer).ok()?;
-        let found = prefixes(from, (newest.seqno.0, newest.root), &answer.proof)?;
+    async fn prefixes<N: Node>(&self, node: &N, from: u64) -> Result<Vec<Checkpoint>, N::Error> {
+        let answer = match node.checkpoint(Some(Seqno(from))).await {
+            Ok(answer) => answer,
+            Err(refusal) => {
+                // No first payment waits for the archive.
+                let is_final = matches!(
+                    refusal.code(),
+                    Some(Code::HistoryUnread | Code::HistoryDiverged | Code::BadRequest)
+                );
+                return (is_final || is_for_good(&refusal))
+                    .then(Vec::new)
+                    .ok_or(refusal);
+            }
+        };
+        let newest = self.verified::<()>(&answer).ok();
+        let found = newest.and_then(|it| prefixes(from, (it.seqno.0, it.root), &answer.proof));
         let checkpoint = |(size, root)| Checkpoint {
             seqno: Seqno(size),
             root,
         };
-        Some(found.into_iter().map(checkpoint).collect())
+        Ok(found.into_iter().flatten().map(checkpoint).collect())
     }
 
     async fn last_held<N: Node>(

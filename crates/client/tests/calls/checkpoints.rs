@@ -65,6 +65,25 @@ async fn a_mirrors_checkpoint_counts_only_as_the_service_signed_it() {
     );
 }
 
+/// How many proofs from before its first checkpoint a new folder asks for, if one is refused so.
+async fn first_proofs_after(refusal: Refusal) -> usize {
+    let (stage, bank) = mirror().await;
+    let script = &stage.nodes[0].script;
+    script.lock().proof_refusals = [refusal].into();
+    script.lock().names = Some(at(9));
+    script.lock().offers = Some(at(9));
+    bank.sequence("gw").await.unwrap();
+    let asked = &script.lock().proofs_from;
+    asked.iter().filter(|from| **from < Seqno(9)).count()
+}
+
+#[tokio::test]
+async fn a_new_folder_asks_again_for_the_roots_that_would_date_a_loss() {
+    assert!(first_proofs_after(Refusal::overloaded()).await > 2);
+    let unread = Refusal::new(Code::HistoryUnread, "the archive is away");
+    assert_eq!(first_proofs_after(unread).await, 2);
+}
+
 #[tokio::test]
 async fn a_reply_is_withheld_if_another_process_has_moved_on() {
     let stage = Stage::new(1).await;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use kedge_api as api;
-use kedge_api::query::{Answer, Query};
+use kedge_api::query::{Answer, HistoryQuery, Query};
 use kedge_api::service::PeerKind;
 use kedge_api::service::{Acknowledgement, Readiness, Role, Service, Status, Submission};
 use kedge_books::{Outcome, Payment, Precondition, Principal, Reply, Request, TurnedBack};
@@ -64,6 +64,11 @@ pub struct Script {
     pub statuses: usize,
     /// Its answer to `GET /v1/checkpoint`.
     pub proves: Option<SignedCheckpoint>,
+    /// The checkpoint that comes with that answer, for the caller to keep.
+    pub offers: Option<Checkpoint>,
+    /// What the next requests for a proof get instead, and the seqnos from which one was asked.
+    pub proof_refusals: VecDeque<Refusal>,
+    pub proofs_from: Vec<Seqno>,
     /// Its answer to `GET /v1/succession`.
     pub lineage: Option<Lineage>,
     /// Its answer to `GET /v1/nodes/KEY`, for the admission that was asked for.
@@ -260,6 +265,11 @@ impl Service for Node {
     /// Like a node that learns, while it confirms the read, that every key was revoked.
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
         self.script.lock().reads += 1;
+        if let Query::History(HistoryQuery::Checkpoint(Some(from))) = query {
+            let mut script = self.script.lock();
+            script.proofs_from.push(from);
+            script.proof_refusals.pop_front().map_or(Ok(()), Err)?;
+        }
         if self.script.lock().is_unable {
             return Err(Refusal::catching_up("it cannot read that"));
         }
@@ -277,8 +287,14 @@ impl Service for Node {
                 nothing_yet: None,
             });
         }
+        let offered = self.script.lock().offers;
         if let Some(proof) = &self.script.lock().proves {
-            return Ok(Answer::Body(serde_json::to_vec(proof).unwrap().into()));
+            return Ok(Answer::Checkpointed {
+                holds_seen: false,
+                body: serde_json::to_vec(proof).unwrap().into(),
+                checkpoint: offered,
+                nothing_yet: None,
+            });
         }
         self.script.lock().keys.clear();
         Ok(Answer::Body(r#"{"sequence": 7}"#.into()))
