@@ -10,6 +10,7 @@ import pytest
 from keepers.test_rival_tails import branch_on_two_keepers, has_paid
 from rigs.disasters import lose_everything
 from rigs.keepers import holders, payment
+from rigs.operators import code
 from rigs.service import KEEPERS, LONG, expect, require, within
 
 
@@ -38,6 +39,14 @@ def test_the_offer_holds_whether_or_not_the_archive_can_still_be_read(isolated_s
     service.signal(SIGCONT, *KEEPERS[:2])
     lose_everything(service)
 
+    if archive == "goes":
+        away = store.rename(store.with_name("unmounted"))
+        unread = service.recover("--dry-run")
+        expect(code(unread) == "archive_unread", "no offer of the other branch", unread)
+        assert unread.names("rival histories") and not unread.names("--accept-loss-after")
+        blind = service.recover("--dry-run", "--without-archive")
+        assert blind.names("--accept-loss-after"), blind
+        away.rename(store)
     refusal = service.recover("--dry-run")
     offer = re.search(r"history of keeper5 with ((?:--[\w-]+ [\w:]+ ?)+)", refusal.text)
     require(offer, refusal)

@@ -9,7 +9,7 @@ use crate::Safeguard::*;
 use crate::keepers::KEEPER;
 use crate::scenario::*;
 use crate::world::{World, log};
-use crate::{check, search};
+use crate::{check, check_needed, search};
 
 const LAST_TWO: &[usize] = &[KEEPER + 3, KEEPER + 4];
 
@@ -124,6 +124,16 @@ fn the_branch_that_the_archive_has_is_taken_although_fewer_keepers_hold_it() {
     let mut archived = rivals_with_an_accepted_loss();
     (archived.world.archive, archived.must_keep) = (Some((log(1, "abc", 3), true)), "abc");
     check(&archived, &[]);
+}
+
+#[test]
+fn no_branch_is_chosen_while_the_archive_cannot_be_read() {
+    let mut unread = rivals_with_an_accepted_loss();
+    (unread.world.archive, unread.must_keep) = (Some((log(1, "abc", 3), false)), "abc");
+    unread.must_open = false;
+    let refused = search(unread.clone(), HasDiscoveries::All);
+    assert!(refused.discoveries().is_empty(), "nothing may happen");
+    check_needed(&unread, &[(UnreadIsNotEmpty, ALL_FOUND_IS_KEPT)]);
 }
 
 #[test]

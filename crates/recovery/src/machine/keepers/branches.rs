@@ -10,7 +10,7 @@ use super::Kept;
 use super::refusals::ATTEST;
 use crate::machine::choose::Choice;
 use crate::machine::refusals::grouped;
-use crate::machine::{Machine, Step};
+use crate::machine::{Machine, Step, Stop};
 use crate::outcome::{LossToAccept, Refused};
 
 impl Machine {
@@ -53,13 +53,29 @@ impl Machine {
     /// Hears the archive before a branch is offered with a loss. It holds only what was acknowledged.
     ///
     /// Two of the three keepers that answer hold a dead branch. The operator takes the one that he is
-    /// offered, and drops payments that the third keeper and the archive have.
+    /// offered, and drops payments that the third keeper and the archive have. So no branch is offered while the
+    /// archive is unread either, unless the operator does without it.
     pub(super) fn hear_archive_on_branches(&mut self, is_fenced: bool) -> Step<()> {
         let branch = self.choose_branch(is_fenced, self.plan.attestation.disks_intact);
-        match branch.is_some_and(|it| it.choice.loss_after.is_some()) && !is_fenced {
-            true => self.hear_archives(),
-            false => Ok(()),
+        let Some(branch) = branch.filter(|it| it.choice.loss_after.is_some()) else {
+            return Ok(());
+        };
+        if !is_fenced {
+            self.hear_archives()?;
         }
+        let words = self.keepers_words(is_fenced);
+        let tells_apart = |floor| words.values().any(|word| !word.has(&floor));
+        if branch.adopted().is_some() || self.plan.floor.is_some_and(tells_apart) {
+            return Ok(());
+        }
+        // Branches that show only behind the fence are seen by the next attempt's look.
+        self.check_archives_read(false).map_err(|why| {
+            let message = format!("the keepers hold rival histories, and {}", why.message);
+            match (is_fenced, Refusal::new(why.code, message)) {
+                (true, why) => Stop::Again(why),
+                (false, why) => why.into(),
+            }
+        })
     }
 
     /// The branch to take, if it is rival branches that keep the reports from proving a log whole. With a
