@@ -1,4 +1,4 @@
-"""Faults that the service is to survive, and that stop payments until a person acts."""
+"""Faults that must not stop payments until a person acts."""
 
 from signal import SIGCONT, SIGSTOP
 
@@ -29,21 +29,22 @@ def test_payments_go_on_once_all_clocks_are_set_right(site):
     expect_payments(service, "replica1", seconds=WATCH)
 
 
-@known_issue("the last resort waits for the record of every machine that it fenced", always=False)
 def test_the_last_resort_does_without_a_spare_whose_disk_hangs_behind_the_fence(site):
     def has_ended():
         return command.poll() is not None
 
     def is_fenced():
-        return service.status("spare1").get("state") == "recovering"
+        return "fenced 4 machines" in said.read_text()
 
     use_faulty_disks(site)
     service = site.service(names=(*THREE, "spare1"))
     service.lose_keepers()
     slow_disks(service, 200, *THREE)
-    command = begin_recovery(site, service, "--without-archive")
+    with (said := site.dir / "said").open("w") as file:
+        command = begin_recovery(site, service, "--without-archive", stderr=file)
     require(within(LONG, lambda: is_fenced() or has_ended()), "no fence")
     hang_disks(service, "spare1")
     mend_disks(service, *THREE)
-    within(WATCH, has_ended)
-    expect(command.poll() == 0, "a recovery", command.poll())
+    within(LONG, has_ended)
+    expect(command.poll() == 0, "a recovery", said.read_text())
+    service.pay(1)

@@ -65,10 +65,10 @@ def lose_disks(service, *names):
     service.start(*names)
 
 
-def begin_recovery(site, service, *flags):
+def begin_recovery(site, service, *flags, stderr=None):
     """Gives the running command, which ends with the test at the latest."""
     words = [program(), *service.recovery_words(*flags)]
-    command = site.enter_context(Popen(words, stdin=DEVNULL))
+    command = site.enter_context(Popen(words, stdin=DEVNULL, stderr=stderr))
     site.callback(command.kill)
     return command
 

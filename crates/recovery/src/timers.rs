@@ -59,6 +59,8 @@ pub enum Timer {
     HungKeepers,
     /// Before an unattended run gives a seat to another node: for its fence, or once it has restored.
     SlowSeats(bool),
+    /// In the last resort, with enough records, for the other machines that were fenced.
+    SlowRecords,
     /// Before a replica that missed its new certificate is handed it again. This one repeats.
     HandOver,
     /// Once the service is open, for the other replicas to open too.
@@ -97,7 +99,7 @@ impl Timer {
             }
             Self::HungKeepers | Self::SlowReplicas | Self::Latecomers => millis(2_000),
             Self::Lineage | Self::Margin(_) => GONE_AFTER,
-            Self::Archive | Self::SlowSeats(_) => millis(5_000),
+            Self::Archive | Self::SlowSeats(_) | Self::SlowRecords => millis(5_000),
             Self::Opening | Self::Survivors => millis(1_000),
             Self::HandOver => QUIET_AFTER,
             Self::SlowOpenings => (run / 8).clamp(millis(250), millis(1_000)),

@@ -61,7 +61,7 @@ impl Machine {
             (round.refusals).insert(id, Refusal::new(Code::Interrupted, message));
         }
         let step = (&self.rounds.confirmations, "confirm their fences");
-        self.await_enough(step, fenced, |ids| fenced.is_final(ids))?;
+        self.await_enough(step, fenced, |ids| fenced.is_final(ids, &Ids::new()))?;
         if concluding.minted.is_some() {
             self.emit(Action::Passed(Milestone::Mint));
         }
@@ -80,11 +80,14 @@ impl Machine {
 
     pub(super) fn record(&mut self, concluding: Arc<Concluding>) -> Step {
         if !self.plan.is_drill() {
-            let (step, fenced) = (
-                (&self.rounds.records, "record the new identity"),
-                &concluding.fenced,
-            );
-            self.await_enough(step, fenced, |ids| fenced.is_final(ids))?;
+            let (fenced, records) = (&concluding.fenced, &self.rounds.records);
+            let mut hung = records.pending.clone();
+            let is_held_up = !hung.is_empty() && fenced.is_final(&records.answered(), &hung);
+            if !(is_held_up && self.has_elapsed(Timer::SlowRecords)) {
+                hung.clear();
+            }
+            let step = (&self.rounds.records, "record the new identity");
+            self.await_enough(step, fenced, |ids| fenced.is_final(ids, &hung))?;
         }
         self.begin_publication(concluding, None)
     }

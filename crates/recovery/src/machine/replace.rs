@@ -34,10 +34,14 @@ impl Fenced {
     /// Whether a step that `done` have taken binds every later recovery that has no keepers to go by.
     ///
     /// The old disks may all be gone, and two runs of one plan would open two services. So the new
-    /// replicas must be bound, and every machine that was fenced.
-    pub fn is_final(&self, done: &Ids) -> bool {
-        let has_done = |id: &ReplicaId| done.contains(id);
-        self.reports.keys().all(has_done) && are_enough(&self.members, has_done)
+    /// replicas must be bound, and every machine that was fenced. Only those whose disks are `hung` are left out,
+    /// as they would be if they had been dark, and only a minority: two runs that fenced the same machines still meet.
+    pub fn is_final(&self, done: &Ids, hung: &Ids) -> bool {
+        let (bound, others): (Vec<_>, Vec<_>) =
+            self.reports.keys().partition(|id| done.contains(id));
+        others.iter().all(|id| hung.contains(id))
+            && others.len() < bound.len().max(1)
+            && are_enough(&self.members, |id| done.contains(id))
     }
 }
 

@@ -196,7 +196,12 @@ impl Command {
             Action::Call(ticket, to, call) => {
                 let bytes = postcard::to_stdvec(&*call).expect("calls have a postcard form");
                 self.trace.1 = digest((self.trace.1, ticket, bytes));
-                self.calls.0.insert(ticket, (place_of(&to.key), call));
+                let at = place_of(&to.key);
+                if world.hung != Some(at)
+                    || !matches!(step_of(&call), Some(RecoveryStep::Record(_)))
+                {
+                    self.calls.0.insert(ticket, (at, call));
+                }
             }
             // These repeat until live nodes answer, which they always do here.
             Action::Start(Timer::HandOver | Timer::Founders | Timer::Survivors | Timer::News) => {}

@@ -126,6 +126,24 @@ fn two_runs_of_one_plan_open_one_successor() {
     check(&twice, &[(RecordsAreAdopted, ONE_SUCCESSOR)]);
 }
 
+#[test]
+fn a_spare_whose_disk_hangs_behind_the_fence_holds_up_no_run_and_lets_no_two_through() {
+    let mut world = World::of(&[(); 3].map(|()| Some(log(1, "a", 1))), &[None]);
+    world.hung = Some(3);
+    let alone = Scenario {
+        must_open: true,
+        ..disaster(world, &[], "a")
+    };
+    check(&alone, &[]);
+    let twice = Scenario {
+        runs: vec![&[], &[]],
+        runs_overlap: true,
+        must_open: false,
+        ..alone
+    };
+    check(&twice, &[]);
+}
+
 /// Figure 8 of the Raft paper. The leader of term 4 committed `b`, which is of term 2.
 #[test]
 fn a_deposed_leaders_entries_on_a_spare_give_way_to_the_archives_commit_point() {

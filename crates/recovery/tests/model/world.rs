@@ -81,6 +81,8 @@ pub struct World {
     pub keepers: Vec<Keeper>,
     /// Otherwise any may be too slow for each of a run's attempts.
     pub has_prompt_keepers: bool,
+    /// A node whose disk hangs once it is fenced.
+    pub hung: Option<usize>,
     /// A node that runs 0.5.0.
     pub outdated: Option<usize>,
     /// A node among the spares' places that was a replica, and is still in the operator's file.
