@@ -7,10 +7,10 @@ import pytest
 
 from rigs.disasters import kept_service, lose_everything
 from rigs.operators import APPROVALS, CLEAN, await_archive, planned, printed, settle, warnings
-from rigs.service import KEEPERS, LONG, THREE, expect, kedge, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, kedge, require, sealed_ends, within
 
 
-def on_a_budget(site, **settings):
+def on_a_budget(site, first=lambda service: None, **settings):
     """A service whose first segments are in the archive alone. Its replicas are then lost."""
 
     def has_dropped_the_start(name):
@@ -23,6 +23,7 @@ def on_a_budget(site, **settings):
     archive = site.dir / "archive"
     budget = {"snapshot_every": 100, "archive": archive, "disk_budget": "150kB"}
     service = kept_service(site, **budget, **settings)
+    first(service)
     require(within(LONG, pay_until_all_have), "the keepers have not come down to their budget")
     settle(service)
     await_archive(service)
@@ -114,3 +115,33 @@ def test_segments_of_another_ledger_fill_no_hole(site):
         shutil.copy(segment, archive / "ledger")
     require((recovery := service.recover()).ok, recovery)
     expect(recovery.json["history"] != "whole", "word of the hole", recovery)
+
+
+def test_segments_of_an_abandoned_branch_fill_no_hole(site):
+    def abandon_a_branch(service):
+        """Every machine and the archive are then put back from images."""
+        service.kill()
+        places = service.office / "nodes", site.dir / "archive"
+        images = {it: shutil.copytree(it, site.dir / f"image-{it.name}") for it in places}
+        service.start()
+        for _ in range(3):
+            service.pay(100, reference="abandoned")
+        require(within(LONG, lambda: len(sealed_ends(site.dir / "archive")) > 1), "not archived")
+        service.kill()
+        for place, image in images.items():
+            place.rename(site.dir / f"abandoned-{place.name}")
+            image.rename(place)
+        service.paid = service.seqno = 0
+        service.start()
+
+    service, archive = on_a_budget(site, abandon_a_branch)
+    for segment in site.dir.glob("abandoned-archive/ledger/*.segment"):
+        shutil.copy(segment, archive / "ledger")
+    whole = service.recover("--dry-run")
+    expect(whole.json.get("history") == "whole", "no harm beside the true segments", whole)
+    abandoned = {it.name for it in site.dir.glob("abandoned-archive/ledger/*")}
+    min(it for it in archive.glob("ledger/*.segment") if it.name not in abandoned).unlink()
+    for recovery in service.recover("--dry-run"), service.recover():
+        require(recovery.ok, recovery)
+        expect(recovery.json["history"] == "incomplete", "word of the hole", recovery.json)
+        assert recovery.names("Segments of another history lie in their place")

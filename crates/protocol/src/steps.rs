@@ -2,13 +2,13 @@
 
 mod founding;
 mod keepers;
+mod sealed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use bytes::Bytes;
 use kedge_books::{Change, Directory, Member, Principal, Proposal, Threshold};
-use kedge_history::Seqnos;
 use kedge_restore::{FirstSegment, Fork, Options, Report, Unreached, Warning};
 use kedge_rules::admission::{OperatorsAt, Revoked};
 use kedge_rules::disks::LogSummary;
@@ -16,7 +16,7 @@ use kedge_rules::fence::{Ballot, Fence};
 use kedge_rules::histories::SignedEnd;
 use kedge_rules::marks::Pledge;
 use kedge_rules::notice::Served;
-use kedge_store::{Disowned, Entry, EntryId, ReplicaId, SegmentName};
+use kedge_store::{Disowned, Entry, EntryId, ReplicaId};
 use kedge_trust::{
     Anchor, Checkpoint, Completeness, DrillPass, Fingerprint, Hash, KeeperList, Lineage, Link,
     Pins, Policy, Route, Seqno, Signature, Signed, Term, Time,
@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::founding::*;
 pub use self::keepers::*;
+pub use self::sealed::{CheckSealed, Cuts, Linked, SealedHistory};
 use super::Start;
 use super::request::requests;
 pub use super::statements::LogEnd;
@@ -254,49 +255,6 @@ pub struct TryChoices {
     pub found: Option<Checkpoint>,
     /// The machines that could supply files. The first holds the log.
     pub sources: Vec<Member>,
-}
-
-/// Asks a machine or a keeper what it has of the sealed history. Changes nothing. A node of 0.5.0 hangs up.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct CheckSealed {
-    /// Those whose open log ends that history.
-    pub identities: Vec<Fingerprint>,
-    /// What need not be checked again.
-    pub sound: Seqnos,
-    /// In the machine's archive, and not on its disk.
-    pub is_in_archive: bool,
-}
-
-/// A segment that is empty, or was found damaged, is in neither set.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct SealedHistory {
-    /// The last seqno before the open log, if there is one.
-    pub end: Option<Seqno>,
-    /// Read whole: just now, or by the node's upkeep, which has found no fault since.
-    pub sound: Seqnos,
-    pub unread: Seqnos,
-}
-
-impl SealedHistory {
-    /// As far as names show.
-    pub fn named(names: &[SegmentName], identities: &[Fingerprint]) -> Self {
-        let is_open = |name: &&SegmentName| identities.iter().any(|it| name.is_open_under(it));
-        let open_from = names.iter().filter(is_open).map(SegmentName::first).min();
-        let mut unread = Seqnos::default();
-        for name in names {
-            if let SegmentName::Sealed { first, last, .. } = *name
-                && (Seqno(1)..=last).contains(&first)
-                && last.0 < u64::MAX
-            {
-                unread.insert(first..=last);
-            }
-        }
-        Self {
-            end: open_from.map(|first| Seqno(first.0.saturating_sub(1))),
-            sound: Seqnos::default(),
-            unread,
-        }
-    }
 }
 
 /// Transactions that no source has, and without which a history cannot be restored.

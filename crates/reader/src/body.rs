@@ -4,9 +4,9 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use kedge_books::{Block, Delta};
-use kedge_store::{Entry, Parts, Payload, Sealed};
-use kedge_trust::Evidence;
+use kedge_store::{Entry, Parts, Payload, Sealed, SegmentName};
 use kedge_trust::merkle::CompactRange;
+use kedge_trust::{Evidence, Seqno};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -32,6 +32,20 @@ pub struct WholeFile {
     pub bytes: Bytes,
     pub sealed: Sealed,
     pub parts: Parts,
+}
+
+impl WholeFile {
+    /// The file `name`, if its transactions lead from its own start to the root in that name. Nothing ties it
+    /// to a ledger.
+    pub fn by_itself(name: SegmentName, bytes: Bytes) -> Option<Self> {
+        let sealed = Sealed::parse(&name.to_string(), &bytes).ok()?;
+        let (parts, range) = (sealed.split(&bytes).ok()?, &sealed.summary().range);
+        (hashed(range.start(), &parts.entries).ok()? == *range).then_some(Self {
+            bytes,
+            sealed,
+            parts,
+        })
+    }
 }
 
 impl Reader {
@@ -136,20 +150,26 @@ impl ProvenSegment {
 
     /// Checks on many threads that `entries`, read from `copy`, hash to the proved range.
     pub fn check_leaves(&self, copy: &SegmentCopy, entries: &[Entry]) -> Result<(), Error> {
-        let blocks: Vec<&Block> = entries.iter().filter_map(Entry::block).collect();
-        let ranges: Vec<CompactRange> =
-            HASHERS.install(|| blocks.par_iter().map(|block| range_of(block)).collect());
-        let mut found = CompactRange::new(self.range().start());
-        for (block, range) in blocks.iter().zip(&ranges) {
-            let merged = found.merge(range);
-            merged.map_err(|_| copy.damaged(block.first, "its blocks are out of order"))?;
-        }
+        let found = hashed(self.range().start(), entries)
+            .map_err(|first| copy.damaged(first, "its blocks are out of order"))?;
         if found != *self.range() {
             let problem = kedge_trust::Error::RootMismatch(self.last());
             return Err(copy.damaged(self.first(), problem));
         }
         Ok(())
     }
+}
+
+/// The range of the leaves in `entries`, from `start` on. Fails with the first block that does not follow on.
+fn hashed(start: u64, entries: &[Entry]) -> Result<CompactRange, Seqno> {
+    let blocks: Vec<&Block> = entries.iter().filter_map(Entry::block).collect();
+    let ranges: Vec<CompactRange> =
+        HASHERS.install(|| blocks.par_iter().map(|block| range_of(block)).collect());
+    let mut found = CompactRange::new(start);
+    for (block, range) in blocks.iter().zip(&ranges) {
+        found.merge(range).map_err(|_| block.first)?;
+    }
+    Ok(found)
 }
 
 fn range_of(block: &Block) -> CompactRange {

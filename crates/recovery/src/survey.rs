@@ -21,6 +21,7 @@ use kedge_store::{LEDGER, SegmentName};
 use kedge_trust::{Code, Fingerprint};
 
 use crate::grounds::History;
+use crate::{Ids, id_of};
 
 /// A source that takes longer has not been read.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,6 +33,8 @@ pub struct Survey {
     pub(crate) identities: Vec<Fingerprint>,
     /// Those that have reported, the furthest first.
     pub(crate) keepers: Vec<Member>,
+    /// Those of them whose logs are on the chosen branch.
+    pub(crate) on_the_branch: Ids,
     /// The replicas and spares that have, each with the archive that it is set to use.
     pub(crate) machines: Vec<(Member, Option<String>)>,
     /// The sources that are known to be out of reach.
@@ -66,6 +69,8 @@ impl Survey {
                 let step = CheckSealed {
                     identities: self.identities.clone(),
                     sound: all.sound.clone(),
+                    cuts: all.cuts.clone(),
+                    is_on_the_branch: self.on_the_branch.contains(&id_of(node)),
                     is_in_archive: archive.is_some(),
                 };
                 let name = archive.map_or(node.name.clone(), |it| format!("the archive {it}"));
@@ -73,11 +78,7 @@ impl Survey {
             };
             for found in join_all(sources.iter().map(ask)).await {
                 match found {
-                    Ok(found) => {
-                        all.end = all.end.or(found.end);
-                        all.sound |= &found.sound;
-                        all.unread |= &found.unread;
-                    }
+                    Ok(found) => all.add(found),
                     Err(why) => unread.push(why),
                 }
             }
@@ -105,7 +106,7 @@ async fn check(node: &Connection, step: CheckSealed) -> Result<SealedHistory, Re
         names.extend(page.iter().filter_map(|name| SegmentName::parse(name)));
         match page.get(PAGE - 1).filter(|last| **last > after) {
             Some(last) => after.clone_from(last),
-            None => return Ok(SealedHistory::named(&names, &step.identities)),
+            None => return Ok(SealedHistory::named(&names, &step.identities, step.cuts)),
         }
     }
 }
@@ -114,9 +115,9 @@ fn verdict(all: SealedHistory, unread: &[String]) -> (History, Option<Warning>) 
     const COST: &str = "Until they are back, that history cannot be read, and payments whose ids \
                         are no UUIDv7 may be refused";
     let unverified = all.end.map(|end| Seqnos::up_to(end) - &all.sound);
-    let gaps = (unverified.clone())
-        .map(|it| Vec::from_iter((it - &all.unread).runs().map(|run| run.into_inner())));
-    let (history, code, message) = match (gaps.as_deref(), unread.join("; ")) {
+    let missing = unverified.clone().map(|it| it - &all.listed());
+    let gaps = (missing.as_ref()).map(|it| Vec::from_iter(it.runs().map(|run| run.into_inner())));
+    let (history, code, mut message) = match (gaps.as_deref(), unread.join("; ")) {
         _ if unverified.is_some_and(|it| it.is_empty()) => return (History::Whole, None),
         (Some([]), _) => return (History::Listed, None),
         (Some(gaps), unread) if unread.is_empty() => (
@@ -143,5 +144,9 @@ fn verdict(all: SealedHistory, unread: &[String]) -> (History, Option<Warning>) 
             format!("the sealed history could not be listed: {unread}"),
         ),
     };
+    if missing.is_some_and(|it| !(it & &all.strays).is_empty()) {
+        message += ". Segments of another history lie in their place. Earlier ones may be of that \
+                    history too, so run `kedge audit` before you discard any copy";
+    }
     (history, Some(Warning::new(code, message)))
 }

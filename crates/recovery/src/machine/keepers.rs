@@ -331,7 +331,13 @@ impl Machine {
             .map(|place| format!("the archive {place} (no machine that answers is set to use it)"));
         let absent = kept.choice.keepers.voters().into_iter();
         let absent = absent.filter(|id| !kept.reports.contains_key(id));
+        let is_on_the_branch = |id: &ReplicaId| {
+            !kept.choice.has_rivals || kept.reports[id].end() == Some(kept.choice.end)
+        };
+        let witnesses =
+            (kept.reports.keys().copied()).filter(|id| kept.choice.witnesses.contains(id));
         Some(Survey {
+            on_the_branch: witnesses.filter(is_on_the_branch).collect(),
             identities: [plan.anchor.fingerprint()]
                 .into_iter()
                 .chain(successor)

@@ -167,8 +167,10 @@ impl Keeper {
             .and_then(|held| held.upkeep.maintenance.holdings());
         let holdings = holdings.unwrap_or_default();
         let anchor = self.anchor.load_full();
-        let check =
-            move || crate::sealed_history::check(&*disk, &anchor, holdings.on_disk(), &step);
+        let check = move || match step.is_on_the_branch {
+            true => crate::sealed_history::vouch(disk, &anchor, holdings.on_disk(), step),
+            false => crate::sealed_history::check(&*disk, &anchor, &Default::default(), &step),
+        };
         kedge_tasks::offload(check).await
     }
 

@@ -69,7 +69,7 @@ impl Replica {
         let archive = self.host.setup.archive.as_ref();
         let archive = (archive.ok_or_else(|| unread("none is set".into()))?).for_verdict();
         let found = check(&*archive)?;
-        if found.sound.is_empty() && found.unread.is_empty() && Marker::read(&archive)?.is_none() {
+        if found.listed().is_empty() && Marker::read(&archive)?.is_none() {
             return Err(unread(
                 "it has no marker, so it is gone or not mounted".into(),
             ));
