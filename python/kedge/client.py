@@ -322,14 +322,14 @@ class Client(ById):
         deadline = began + self._patience + hold
         in_doubt, is_repeated, stay = False, False, 0.0
         precondition = "new" if data is not None and path in CONDITIONAL else None
-        order, has_learnt_signer = None, False
+        order, previous, has_learnt_signer = None, None, False
         while node := route.connect(began, deadline):
             sent_at, signer = time.monotonic(), node.signer
             headers = {"Kedge-Authorship": "true"} if path.endswith("/receipt") else {}
             headers |= {"Kedge-Precondition": precondition} if precondition else {}
             try:
                 if data is not None and is_write(path, data):
-                    order = self._author.order(node, path, data, order)
+                    order = self._author.order(node, path, data, order, previous)
                     headers |= order.headers if order else {}
                 stays = min(sent_at + stay, deadline)
                 response = route.send(node, path, data, hold, is_repeated, headers, stays)
@@ -346,6 +346,7 @@ class Client(ById):
                         raise OutcomeUnknown(str(_refusal(response)))
                     was_asking = precondition == "new"
                     precondition = response.json()["error"]["precondition"]
+                    previous = response.json()["error"].get("previous")
                     if was_asking or time.monotonic() < deadline:
                         continue
                     raise _given_up(_refusal(response), in_doubt)

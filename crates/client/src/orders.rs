@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use hyper::header::HeaderValue;
 use kedge_books::{AccountChange, Change, Instruction, NewAccount, PaymentId, Request};
-use kedge_trust::{Epoch, Scope, Seed, SignedOrder, Time};
+use kedge_trust::{Epoch, Order, Scope, Seed, SignedOrder, Time};
 use kedge_wire::{DecisionsRequest, PaymentsRequest, Signer};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -118,11 +118,7 @@ impl Client {
         let expires = Time::from_millis(signed.millis() + LIFE.as_millis() as u64);
         let (seed, request) = (Seed::generate(), asked.request(&signer));
         let (scope, times) = (signer.scope, (signed, expires));
-        let order = request.and_then(|request| match request.paying_bank() {
-            Some(_) => request.order(scope, times, &seed),
-            None => Instruction::new(request, write.is_forced)
-                .map(|it| it.order(scope, times, &seed, write.previous)),
-        });
+        let order = request.and_then(|it| order_for(it, (scope, times, &seed), write));
         let Some(order) = order else {
             return Ok(());
         };
@@ -153,6 +149,18 @@ impl Client {
             *held = Some((era, scope));
         }
         Ok(held.expect("it has been set").1)
+    }
+}
+
+fn order_for(
+    request: Request,
+    (scope, times, seed): (Scope, (Time, Time), &Seed),
+    write: &Write,
+) -> Option<Order> {
+    match request.paying_bank() {
+        Some(_) => request.order(scope, times, seed),
+        None => Instruction::new(request, write.is_forced)
+            .map(|it| it.order(scope, times, seed, write.previous)),
     }
 }
 
@@ -192,10 +200,21 @@ mod tests {
             let request = match case["path"].as_str().unwrap() {
                 "/v1/payments" => Asked::Payments(&from_value(body).unwrap()).request(&signer),
                 "/v1/decisions" => Asked::Decisions(&from_value(body).unwrap()).request(&signer),
+                "/v1/accounts" => {
+                    let accounts: Vec<_> = from_value(body["accounts"].clone()).unwrap();
+                    Asked::Accounts(&accounts).request(&signer)
+                }
+                "/v1/account-changes" => {
+                    let changes: Vec<_> = from_value(body["changes"].clone()).unwrap();
+                    Asked::AccountChanges(&changes).request(&signer)
+                }
+                "/v1/controls/stop" => Asked::Stop.request(&signer),
+                "/v1/recoveries/3/acknowledge" => Asked::Acknowledgement(Epoch(3)).request(&signer),
                 _ => Asked::Cancellation("a/b é".parse().unwrap()).request(&signer),
             };
             let (times, seed) = ((Time::UNSET, Time::UNSET), Seed([5; 32]));
-            let order = request.unwrap().order(signer.scope, times, &seed).unwrap();
+            let write = Write::new("", Default::default(), false);
+            let order = order_for(request.unwrap(), (signer.scope, times, &seed), &write).unwrap();
             assert_eq!(case["root"], order.root.to_string(), "{}", case["name"]);
             assert_eq!(case["atomic"], order.is_atomic, "{}", case["name"]);
         }

@@ -1,7 +1,7 @@
 """Signs each write as an order, and again only when the last one will no longer do.
 
 A second order for one request is as harmless as a second attempt: its ids, or its turn on a
-channel, are the same.
+channel, are the same. Changes have neither, so each attempt at one has an order of its own.
 """
 
 import base64
@@ -35,6 +35,7 @@ class Order:
     headers: dict[str, str]
     signer: Signer
     signed: int
+    works_once: bool
 
 
 class Author:
@@ -46,30 +47,37 @@ class Author:
         self._key: tuple[Link, bytes] | None = None
         self.why_not = ""
 
-    def order(self, on: Link, path: str, data: bytes, last: Order | None) -> Order | None:
+    def order(
+        self, on: Link, path: str, data: bytes, last: Order | None, previous: str | None
+    ) -> Order | None:
         """`None` if the node has not said whose key this is, as one from before orders does not.
 
         A malformed request has none either, and the service says what is wrong with it.
+        `previous` is what came with the precondition, if the last attempt was turned back.
         """
-        if not (on.is_replica and on.signer and on.signer.bank):
+        if not (on.is_replica and on.signer):
             return None
         signer = replace(on.signer, scope=self._scope_for(on.era, on.signer.scope))
         now = time.time_ns() // 1_000_000
+        last = last if last and not last.works_once else None
         if last and last.signer == signer and 0 <= now - last.signed < RENEWED_AFTER:
             return last
         try:
             if MISSING:
                 raise ImportError(MISSING)
-            asked = items.of_request(on.signer.bank, path, json.loads(data or b"{}"))
+            asked = items.of_request(on.signer.bank or "", path, json.loads(data or b"{}"))
             if not asked:
                 return None
             (listed, is_atomic), seed = asked, secrets.token_bytes(32)
             tree = [is_atomic, len(listed), root_of(listed, seed)]
-            signed = key_in(self._pem(on)).signed([*signer.scope, *tree, now, now + LIFE, None])
+            terms = [now, now + LIFE, bytes.fromhex(previous) if previous else None]
+            signed = key_in(self._pem(on)).signed([*signer.scope, *tree, *terms])
+            works_once = items.works_once(listed)
         except (ImportError, OSError, *MALFORMED) as error:
             self.why_not = f"This client could not sign: {error}"
             return None
-        return Order({"Kedge-Order": _text(signed), "Kedge-Seed": _text(seed)}, signer, now)
+        headers = {"Kedge-Order": _text(signed), "Kedge-Seed": _text(seed)}
+        return Order(headers, signer, now, works_once)
 
     def _scope_for(self, era: int, told: Scope) -> Scope:
         """A bank uses one key for a test copy too. An intruder there says that it is the real

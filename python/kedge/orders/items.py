@@ -1,4 +1,4 @@
-"""The bytes that a bank signs for each thing that it asks for (docs/formats/orders.md).
+"""The bytes that an author signs for each thing that he asks for (docs/formats/orders.md).
 
 They are made from the JSON that is sent, as the service makes them.
 """
@@ -13,10 +13,15 @@ from kedge.by_id import as_recorded
 from kedge.model import Json
 
 PAYMENT, TURN, CANCELLATION, DECISION = b"\x01", b"\x02", b"\x03", b"\x04"
-STOP, ACKNOWLEDGEMENT = b"\x08", b"\x09"
+ACCOUNT, ACCOUNT_CHANGES, STOP, ACKNOWLEDGEMENT = b"\x05", b"\x06", b"\x08", b"\x09"
 HOLD, NOT_AFTER, RETURNS, ATTACHMENT, GROUP = 8, 16, 32, 64, 128
 LATEST = 253_402_300_799_999
 TIME = re.compile(r"(.{17})(\d\d)(?:\.(\d{1,3})(\d{0,6})\d*)?(.*)")
+
+
+def works_once(items: list[bytes]) -> bool:
+    """A change has no id, so the service carries its order out only once."""
+    return items[0][:1] in (ACCOUNT_CHANGES, STOP, ACKNOWLEDGEMENT)
 
 
 def of_request(bank: str, path: str, body: Json) -> tuple[list[bytes], bool] | None:
@@ -30,6 +35,11 @@ def of_request(bank: str, path: str, body: Json) -> tuple[list[bytes], bool] | N
         case ["decisions"]:
             holds = [_name(each) + bytes([each["confirm"]]) for each in body["decisions"]]
             return [DECISION + own + hold for hold in holds], is_atomic
+        case ["accounts"]:
+            return [ACCOUNT + _account(each) for each in body["accounts"]], False
+        case ["account-changes"]:
+            changes = list(map(_account_change, body["changes"]))
+            return [ACCOUNT_CHANGES + _varint(len(changes)) + b"".join(changes)], True
         case ["controls", "stop"]:
             return [STOP + own], True
         case ["recoveries", epoch, "acknowledge"]:
@@ -78,6 +88,24 @@ def _parts(payment: Json, group: tuple[int, int] | None) -> bytes:
     if group:
         parts[GROUP] = struct.pack("<HH", *group)
     return bytes([sum(parts)]) + b"".join(parts.values())
+
+
+def _account(account: Json) -> bytes:
+    names = b"".join(_short(account[name]) for name in ("id", "bank", "currency"))
+    return names + struct.pack("<Q", account.get("credit_limit", 0))
+
+
+def _account_change(change: Json) -> bytes:
+    name: bytes = change["id"].encode()
+    values = (change.get(field) for field in ("credit_limit", "frozen"))
+    options = (b"\0" if value is None else b"\1" + _varint(value) for value in values)
+    return _varint(len(name)) + name + b"".join(options)
+
+
+def _varint(number: int) -> bytes:
+    if number < 0x80:
+        return bytes([number])
+    return bytes([number & 0x7F | 0x80]) + _varint(number >> 7)
 
 
 def _millis(text: str) -> int:

@@ -33,7 +33,7 @@ KINDS = {1: "payment", 2: "account", 3: "evidence", 4: "endorsement", 5: "genesi
 KINDS |= {7: "upgrade", 8: "account_change"}
 KINDS |= {9: "payment", 10: "cancellation", 11: "payment", 12: "empty_request", 13: "id_runs"}
 KINDS |= {14: "order", 15: "omitted"}
-KINDS |= {16: "position", 17: "day_closed"}
+KINDS |= {16: "position", 17: "day_closed", 18: "vouching"}
 # In format 2, any kind but a payment or an account is marked as having a trailer.
 MARK = 0x80
 KINDS |= {MARK + number: kind for number, kind in KINDS.items() if number > 2}

@@ -85,12 +85,14 @@ def transaction(leaf: bytes) -> Json:
 
 
 def item_of(leaf: bytes) -> bytes:
-    """What the author of a payment, a cancellation or a decision has signed for it."""
+    """What the author of a payment, a cancellation, a decision or an account has signed for it."""
     kind, whole = leaf[8] & ~MARK, leaf[9 : -SALT_BYTES - TIME_BYTES]
     if kind == CANCELLATION:
         return b"\3" + whole
+    if KINDS[kind] == "account":
+        return b"\5" + whole
     if KINDS[kind] != "payment":
-        raise ValueError("no bank asks for such a transaction")
+        raise ValueError("no order has an item for such a transaction")
     body = Body(whole)
     outcome, payees_bank, bank = body.number(1), body.counted(), body.counted()
     turn = body.counted() + body.read(8) if kind == 1 else bytes(9)
