@@ -25,14 +25,15 @@ use kedge_books::Principal;
 use kedge_protocol::Refusal;
 use kedge_trust::{Code, Fingerprint};
 use kedge_wire::{
-    CHECKPOINT_HEADER, FORCE_HEADER, PRECONDITION_HEADER, SIGNED_CHECKPOINT_HEADER,
-    checkpoint_from_header, checkpoint_to_header,
+    AUTHORSHIP_HEADER, CHECKPOINT_HEADER, FORCE_HEADER, PRECONDITION_HEADER,
+    SIGNED_CHECKPOINT_HEADER, checkpoint_from_header, checkpoint_to_header,
 };
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::caller::{HungUp, ProvenKey};
 use super::error::ApiError;
+use super::reads::WantsAuthorship;
 use super::shares::{Holder, Portion};
 use super::writes::{Forced, GivenPrecondition, order_in};
 use super::{Api, body, https_threads, routes};
@@ -201,6 +202,9 @@ impl Connection {
         }
         if (head.headers.get(FORCE_HEADER)).is_some_and(|value| value == "true") {
             request.extensions_mut().insert(Forced);
+        }
+        if (head.headers.get(AUTHORSHIP_HEADER)).is_some_and(|value| value == "true") {
+            request.extensions_mut().insert(WantsAuthorship);
         }
         if let Some(order) = order_in(&head.headers) {
             request.extensions_mut().insert(order);

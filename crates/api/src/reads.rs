@@ -3,11 +3,11 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use kedge_books::{Principal, Transaction};
 use kedge_trust::{Admission, Checkpoint, Completeness, Fingerprint, Hash, Link, Seqno};
 use kedge_wire::{
@@ -169,20 +169,25 @@ pub(super) async fn transaction(
     answer(&api, caller, Query::History(query)).await
 }
 
+/// Marks a request with [`kedge_wire::AUTHORSHIP_HEADER`].
+#[derive(Clone)]
+pub(super) struct WantsAuthorship;
+
 /// A transaction with its receipt, for `kedge verify`.
-#[utoipa::path(get, path = "/v1/transactions/{seqno}/receipt", tag = "bank", params(("seqno" = u64, Path)),
+#[utoipa::path(get, path = "/v1/transactions/{seqno}/receipt", tag = "bank", params(("seqno" = u64, Path),
+        ("Kedge-Authorship" = Option<bool>, Header, nullable = false, description = "Also prove who signed the transaction, if anybody did. Verifiers before 0.6 refuse such a receipt")),
     responses((status = 200, description = "A COSE_Sign1 receipt", content_type = "application/cose")))]
 pub(super) async fn receipt(
     State(api): State<Arc<Api>>,
     caller: Caller,
+    wants_authorship: Option<Extension<WantsAuthorship>>,
     seqno: Result<Path<u64>, PathRejection>,
 ) -> Reply {
-    answer(
-        &api,
-        caller,
-        Query::History(HistoryQuery::Receipt(Seqno(seqno?.0))),
-    )
-    .await
+    let query = match wants_authorship {
+        Some(_) => HistoryQuery::AuthoredReceipt,
+        None => HistoryQuery::Receipt,
+    };
+    answer(&api, caller, Query::History(query(Seqno(seqno?.0)))).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -260,7 +265,9 @@ pub(super) fn page_size(limit: Option<usize>) -> Result<usize, ApiError> {
 
 pub(super) async fn answer(api: &Api, mut caller: Caller, query: Query) -> Reply {
     let content_type = match query {
-        Query::History(HistoryQuery::Receipt(_)) => "application/cose",
+        Query::History(HistoryQuery::Receipt(_) | HistoryQuery::AuthoredReceipt(_)) => {
+            "application/cose"
+        }
         Query::History(HistoryQuery::Sidecar(_)) => "application/octet-stream",
         _ => JSON,
     };

@@ -182,10 +182,9 @@ impl Block {
 
     /// About how much work it is to judge the block, as a number of bytes of unsigned payments.
     pub fn effort(&self) -> usize {
-        let is_order = |record: &&[u8]| leaf::kind(record) == Some(leaf::Kind::Order);
         match self.is_large() {
             true => self.records.len(),
-            false => self.records.len() + ORDER_BYTES * self.records().filter(is_order).count(),
+            false => self.records.len() + ORDER_BYTES * self.orders(),
         }
     }
 

@@ -66,7 +66,7 @@ pub use id_key::{IdEntry, IdKey, IdRole};
 pub use intent::{Intent, Version};
 pub use leavers::Leaver;
 pub use limits::Invalid;
-pub use orders::{Finding, Instructed, Instruction, OfferedOrder, item_of};
+pub use orders::{Cover, Finding, Instructed, Instruction, OfferedOrder, item_of};
 pub use outcome::{Outcome, Reason};
 pub use past::Past;
 pub use payment::{Group, Payment, PaymentName, PaymentRef};

@@ -7,6 +7,7 @@
 //! Invariant: a request and its leaves give the same [items], so a block alone shows what was signed.
 
 mod instruction;
+mod authors;
 mod items;
 mod recorded;
 mod sequence;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::instruction::instructed_by;
 pub use self::instruction::{Instructed, Instruction};
+pub use self::authors::Cover;
 pub use self::items::item_of;
 pub(crate) use self::recorded::{check, instructed_at, omissions};
 pub(crate) use self::sequence::Sequence;

@@ -4,7 +4,8 @@
 
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{
-    Completeness, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId, Link, Seqno, Time,
+    Completeness, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId, Link, OrderRecord, Seqno,
+    Time,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -34,6 +35,11 @@ pub struct Transaction {
     pub time: Option<Time>,
     #[serde(flatten)]
     pub detail: Detail,
+    /// The fingerprint of the key that signed the request for it, if one did. A hold's ending has the
+    /// decider's. The leaf itself does not say, so [`Transaction::decode`] leaves it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub signed_by: Option<Fingerprint>,
 }
 
 /// What a [`Transaction`] records, by its `kind`.
@@ -103,6 +109,15 @@ pub enum Detail {
     },
     /// The end of such a closing.
     DayClosed(DayClosed),
+    /// That key signed a request of so many `items`, for which the next `leaves` transactions stand.
+    Order {
+        #[schema(value_type = String)]
+        key: Fingerprint,
+        items: u16,
+        leaves: u16,
+    },
+    /// The hashes of those items of the last order that left no transaction, such as repeats.
+    Omitted,
 }
 
 impl From<RecordedPayment> for Detail {
@@ -344,7 +359,16 @@ impl Transaction {
                 let ChangeRecord { change, by, .. } = ChangeRecord::read(body)?;
                 Detail::Change { change, by }
             }
-            Kind::Order | Kind::Omitted => return Err(Malformed("a leaf is of no known kind")),
+            Kind::Order => {
+                let OrderRecord { leaves, signed, .. } =
+                    OrderRecord::read(body).map_err(|_| Malformed("an order is unreadable"))?;
+                Detail::Order {
+                    key: Fingerprint::of_spki(&signed.signature.key),
+                    items: signed.order.items,
+                    leaves,
+                }
+            }
+            Kind::Omitted => Detail::Omitted,
             Kind::Upgrade => Detail::Upgrade {
                 format: body
                     .first()
@@ -356,6 +380,7 @@ impl Transaction {
             seqno,
             time,
             detail,
+            signed_by: None,
         })
     }
 

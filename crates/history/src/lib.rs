@@ -18,4 +18,4 @@ pub use maintenance::{
     Maintenance, MaintenanceStatus, PROMISED, Pace, Peer, Settings, Worker, former_archive,
 };
 pub use seqnos::Seqnos;
-pub use view::{Consistency, History, Impatient, Page, Past, Present, Subject, Vetted};
+pub use view::{Authors, Consistency, History, Impatient, Page, Past, Present, Subject, Vetted};

@@ -6,6 +6,7 @@
 //!   that fails is passed over for the next, and reported to the [`crate::Maintenance`].
 //! - A read costs what it returns, plus a few summaries for each doubling of the ledger.
 
+mod authors;
 mod blocks;
 mod consistency;
 mod impatient;
@@ -31,6 +32,7 @@ use kedge_trust::{Chain, Hash, Link, Receipt, Seqno, Sidecar, Time};
 use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
 
+pub use authors::Authors;
 pub use consistency::Consistency;
 pub use page::Page;
 pub use past::{Past, Present};

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use kedge_api::query::{Answer, Query};
+use kedge_api::query::{Answer, HistoryQuery, Query};
 use kedge_books::{Member, Principal};
-use kedge_peer::{CallError, Dialer, Network, Race, Stream};
+use kedge_peer::{CallError, Dialer, Network, Race, Stream, Version};
 use kedge_protocol::Refusal;
 use kedge_trust::{Code, Fingerprint, Hash};
 use parking_lot::Mutex;
@@ -157,8 +157,14 @@ impl Uplink {
         &self,
         replicas: &[Member],
         caller: Principal,
-        query: Query,
+        mut query: Query,
     ) -> Result<Answer, Refusal> {
+        // While a replica of release 0.5.0 serves, nothing in the ledger is signed.
+        if let Query::History(HistoryQuery::AuthoredReceipt(seqno)) = query
+            && let Ok(Version::V3) = self.caller(replicas, ATTEMPTS).await?.version().await
+        {
+            query = Query::History(HistoryQuery::Receipt(seqno));
+        }
         match self
             .call(
                 replicas,

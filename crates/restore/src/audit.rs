@@ -33,6 +33,8 @@ pub struct Audit {
     /// The first seqno that was checked.
     pub first: Seqno,
     pub snapshots_verified: u64,
+    /// How many signed orders were checked against their transactions, and against the keys of their time.
+    pub orders: u64,
 }
 
 /// What an audit has met that did not stop it.
@@ -40,6 +42,7 @@ pub struct Audit {
 struct Findings {
     damage: Vec<Error>,
     warnings: Vec<Warning>,
+    orders: u64,
 }
 
 /// Audits the anchor's ledger from where an earlier audit ended, `since`, or a little earlier, and
@@ -82,6 +85,7 @@ fn check_all(
                 )
             })
             .collect(),
+        orders: segments::orders_in(tail.entries()),
     };
     let origin = StateOrigin::open(sources, anchor, tail, options)?;
     let (ledger, sources) = (&origin.ledger, &origin.sources);
@@ -139,6 +143,7 @@ fn check_all(
         fingerprint: anchor.fingerprint(),
         first,
         snapshots_verified,
+        orders: found.orders,
     })
 }
 

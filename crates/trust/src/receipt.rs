@@ -29,6 +29,7 @@ const INCLUSION: i64 = -1;
 // Header labels from the private-use range.
 const CLAIMS: i64 = -70001;
 const LEAF: i64 = -70002;
+const AUTHORSHIP: i64 = -70003;
 
 /// A well-formed receipt, not yet verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +41,7 @@ pub struct Receipt {
     leaf: Vec<u8>,
     path: Vec<Hash>,
     signature: Vec<u8>,
+    authorship: Option<Box<Authorship>>,
 }
 
 impl Receipt {
@@ -64,9 +66,22 @@ impl Receipt {
             leaf: leaf.to_vec(),
             path,
             signature: Vec::new(),
+            authorship: None,
         };
         receipt.signature = key.sign(&receipt.envelope().tbs_detached_data(&root.0, &[]));
         receipt
+    }
+
+    /// This receipt with what shows its transaction's author. Verifiers before release 0.6 refuse that.
+    #[must_use]
+    pub fn with_authorship(self, authorship: Option<Authorship>) -> Self {
+        let authorship = authorship.map(Box::new);
+        Self { authorship, ..self }
+    }
+
+    /// Only [`Receipt::verify_author`] shows that it is true.
+    pub fn authorship(&self) -> Option<&Authorship> {
+        self.authorship.as_deref()
     }
 
     /// Proves the leaf under `anchor`. The sidecar is read only if the anchor is not the signer.
@@ -229,9 +244,12 @@ impl Receipt {
         let protected = envelope::protected(DOMAIN)
             .value(STRUCTURE, RFC9162_SHA256.into())
             .value(CLAIMS, Value::Array(claims));
-        let unprotected = HeaderBuilder::new()
+        let mut unprotected = HeaderBuilder::new()
             .value(PROOFS, Value::Map(proofs))
             .value(LEAF, envelope::bytes(&self.leaf));
+        if let Some(authorship) = &self.authorship {
+            unprotected = unprotected.value(AUTHORSHIP, authorship.to_value());
+        }
         CoseSign1Builder::new()
             .protected(protected.build())
             .unprotected(unprotected.build())
@@ -253,6 +271,10 @@ impl Receipt {
             size: Seqno(claims.number()?),
             leaf: parameter(&found.unprotected, LEAF)?.as_bytes()?.clone(),
             path: std::iter::from_fn(|| path.fixed().map(Hash)).collect(),
+            authorship: match parameter(&found.unprotected, AUTHORSHIP) {
+                Some(value) => Some(Authorship::parse(Fields::of(value.clone())?)?.into()),
+                None => None,
+            },
             signature: found.signature,
         })
     }

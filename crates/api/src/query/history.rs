@@ -8,7 +8,7 @@ use kedge_books::{
     BankId, Directory, Limit, Origin, Principal, Signer, Transaction, View, changes_bank,
     closes_for, hold_parties, parties, readers,
 };
-use kedge_history::{AccountIndex, History, Past, Present, Subject};
+use kedge_history::{AccountIndex, Authors, History, Past, Present, Subject};
 use kedge_ids::Ids;
 use kedge_protocol::{Horizon, Refusal};
 use kedge_trust::{Chain, Code, Epoch, Format, Link, Seqno, leaf};
@@ -113,20 +113,44 @@ impl Ledger {
             HistoryQuery::Transaction(seqno) => {
                 let (reader, leaf) = (reader?, history.leaf(seqno).map_err(unreadable)?);
                 let leaf = leaf.filter(|leaf| may_read(reader, leaf));
-                let transaction = leaf.map(|leaf| Transaction::decode(&leaf)).transpose();
-                (seqno, transaction.map_err(unreadable)?.as_ref().map(json))
+                (seqno, self.transactions(leaf.as_slice())?.first().map(json))
             }
-            HistoryQuery::Receipt(seqno) => {
+            HistoryQuery::Receipt(seqno) | HistoryQuery::AuthoredReceipt(seqno) => {
                 let reader = reader?;
                 let receipt = history.receipt(seqno, &self.signer).map_err(unreadable)?;
-                let receipt = receipt.filter(|receipt| may_read(reader, receipt.leaf()));
+                let mut receipt = receipt.filter(|receipt| may_read(reader, receipt.leaf()));
                 (receipt.iter()).try_for_each(|it| check_provable(reader, it.leaf()))?;
+                if self.has_orders() && matches!(query, HistoryQuery::AuthoredReceipt(_)) {
+                    let authored = receipt.map(|it| history.with_authorship(it));
+                    receipt = authored.transpose().map_err(unreadable)?;
+                }
                 (seqno, receipt.map(|receipt| receipt.to_bytes().into()))
             }
             HistoryQuery::Sidecar(seqno) => (seqno, self.sidecar(reader?, seqno)?),
         };
         body.map(|body| self.answer_with(body))
             .ok_or_else(|| not_found(format_args!("transaction {seqno}")))
+    }
+
+    fn has_orders(&self) -> bool {
+        self.committed.format >= Format::V5
+    }
+
+    /// Who signed each of these whole leaves, where anybody did.
+    pub(super) fn authors<'a>(
+        &self,
+        leaves: impl IntoIterator<Item = &'a Bytes>,
+    ) -> Result<Authors, Refusal> {
+        match self.has_orders() {
+            true => self.history.authors(leaves).map_err(unreadable),
+            false => Ok(Authors::new()),
+        }
+    }
+
+    /// The leaves as they are listed.
+    pub(super) fn transactions(&self, leaves: &[Bytes]) -> Result<Vec<Transaction>, Refusal> {
+        let authors = self.authors(leaves)?;
+        leaves.iter().map(|leaf| listed(leaf, &authors)).collect()
     }
 
     fn sidecar(&self, reader: Option<&str>, seqno: Seqno) -> Result<Option<Bytes>, Refusal> {
@@ -160,7 +184,8 @@ impl Ledger {
             .select(reader, (&query.filter, reference, among), from..end, limit)
             .map_err(unreadable)?;
         let is_empty = page.leaves.is_empty();
-        let (body, left_out) = PageBody::of(page.leaves)?;
+        let authors = self.authors(&page.leaves)?;
+        let (body, left_out) = PageBody::of(page.leaves, &authors)?;
         let next = left_out.or(page.next);
         let is_over = next.is_none() && end < ledger_end;
         let place = self.place(next.unwrap_or(end));
@@ -385,6 +410,12 @@ impl Ledger {
             end: self.history.seqno(),
         }
     }
+}
+
+pub(super) fn listed(leaf: &[u8], authors: &Authors) -> Result<Transaction, Refusal> {
+    let mut transaction = Transaction::decode(leaf).map_err(unreadable)?;
+    transaction.signed_by = authors.get(&transaction.seqno).copied();
+    Ok(transaction)
 }
 
 /// Whether the reader may have the leaf itself, and proofs of it.

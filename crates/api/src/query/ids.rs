@@ -55,10 +55,12 @@ impl Ledger {
                     .await?
                     .concat();
                 leaves.retain(|leaf| may_prove(reader, leaf));
-                let standing = Transaction::standing(&leaves).map_err(unreadable)?;
-                let standing = standing
-                    .ok_or_else(|| not_found(format_args!("payment with the id {id:?}")))?;
-                Ok(self.answer_with(json(&standing)))
+                offload(move || {
+                    let standing = (self.standings(&[leaves])?.pop().flatten())
+                        .ok_or_else(|| not_found(format_args!("payment with the id {id:?}")))?;
+                    Ok(self.answer_with(json(&standing)))
+                })
+                .await
             }
             IdQuery::Many(ids) => {
                 let bank = reader.ok_or_else(|| forbidden(&caller, "banks"))?;
@@ -77,8 +79,7 @@ impl Ledger {
                     }
                 }
                 offload(move || {
-                    let decoded = leaves.iter().map(|leaves| Transaction::standing(leaves));
-                    let payments = decoded.collect::<Result<_, _>>().map_err(unreadable)?;
+                    let payments = self.standings(&leaves)?;
                     Ok(self.answer_with(json(&LookedUp { payments })))
                 })
                 .await
@@ -103,6 +104,17 @@ impl Ledger {
                 .await
             }
         }
+    }
+
+    /// What has become of each id, given its leaves. Blocks.
+    fn standings(&self, ids: &[Vec<Bytes>]) -> Result<Vec<Option<Transaction>>, Refusal> {
+        let authors = self.authors(ids.iter().flatten())?;
+        let standing = |leaves: &Vec<Bytes>| {
+            let mut standing = Transaction::standing(leaves).map_err(unreadable)?;
+            (standing.iter_mut()).for_each(|it| it.signed_by = authors.get(&it.seqno).copied());
+            Ok(standing)
+        };
+        ids.iter().map(standing).collect()
     }
 
     /// The leaves of each id, in the history that this answer's checkpoint covers.

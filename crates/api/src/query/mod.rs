@@ -73,6 +73,8 @@ pub enum HistoryQuery {
     ById(Box<IdQuery>),
     Closing(Date),
     ProvenClosing(Date),
+    /// A receipt that also shows who signed its transaction. A replica of release 0.5.0 cannot be asked this.
+    AuthoredReceipt(Seqno),
 }
 
 impl HistoryQuery {

@@ -1,6 +1,5 @@
 //! The answer to a bank that asks which of some payments it has sent.
 
-use kedge_books::Transaction;
 use kedge_history::{Page, Sought};
 use kedge_protocol::Refusal;
 use kedge_trust::{Checkpoint, Code, Seqno, Time, leaf};
@@ -50,10 +49,9 @@ impl Ledger {
             until: history.time_of(seqnos.end().next()).ok().flatten(),
             may_predate_ids: self.committed.directory.may_predate_format_4(),
         });
-        let transactions = found.leaves.iter().map(|leaf| Transaction::decode(leaf));
         let next = found.next.unwrap_or(history.seqno().next());
         Ok(self.answer_with(json(&Found {
-            transactions: transactions.collect::<Result<_, _>>().map_err(unreadable)?,
+            transactions: self.transactions(&found.leaves)?,
             is_last: found.next.is_none(),
             cursor: self.place(next).to_string(),
             time: history.time_of(history.seqno()).map_err(unreadable)?,

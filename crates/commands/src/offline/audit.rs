@@ -55,8 +55,8 @@ impl Arguments {
         }
         write!(
             text,
-            "{sound}.\nIts identity is {}.\n{} snapshots verify.",
-            audit.fingerprint, audit.snapshots_verified
+            "{sound}.\nIts identity is {}.\n{} snapshots verify.\n{} signed orders verify.",
+            audit.fingerprint, audit.snapshots_verified, audit.orders
         )?;
         out.print(&audit, with_warnings(&report.warnings, text))
     }

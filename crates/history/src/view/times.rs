@@ -150,6 +150,6 @@ fn width(bounds: &Range<u64>) -> u64 {
     bounds.end.saturating_sub(bounds.start)
 }
 
-fn time_in(leaf: &[u8]) -> Option<Time> {
+pub(super) fn time_in(leaf: &[u8]) -> Option<Time> {
     Transaction::decode(leaf).ok()?.time
 }

@@ -355,6 +355,7 @@ impl Payer {
                 time,
                 seqno: Seqno(seqno),
                 detail,
+                signed_by: None,
             });
         }
     }

@@ -178,6 +178,7 @@ impl Tellers {
             seqno,
             time,
             detail,
+            signed_by: None,
         };
         match outcome {
             Some(outcome) => record.note_acknowledged(transaction(recorded(

@@ -59,6 +59,7 @@ pub(super) fn check(
         };
     whole.check_leads_to(tail, tail.open_name())?;
     found.damage.extend(whole.damage);
+    found.orders += whole.orders;
     for (source, (count, first)) in whole.lacking {
         let message = format!("{source} lacks {count} of the sealed segments, from {first} on");
         (found.warnings).push(Warning::new(Code::HistoryIncomplete, message));

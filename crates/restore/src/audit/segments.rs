@@ -38,6 +38,7 @@ struct Copies {
 pub(super) struct Audited {
     pub crossed: Crossed,
     pub names: HashSet<SegmentName>,
+    pub orders: u64,
     /// In other copies.
     pub damage: Vec<Error>,
     /// By source: how many it lacks, and the first.
@@ -67,6 +68,7 @@ impl Audited {
         (self.next, self.manifest) = (later.next, later.manifest);
         self.crossed.join(later.crossed);
         self.names.extend(later.names);
+        self.orders += later.orders;
         self.damage.extend(later.damage);
         for (source, (count, first)) in later.lacking {
             self.lacking.entry(source).or_insert((0, first)).0 += count;
@@ -124,6 +126,7 @@ pub(super) fn check_range(
                 let problem = "one of its derived sections is not what its transactions give";
                 return Err(Error::damaged(&copies.copy, segment.first(), problem));
             }
+            audited.orders += orders_in(&copies.file.parts.entries);
             audited.is_first_covered |= audited.first.is_none() && covered.is_some();
             audited
                 .first
@@ -145,6 +148,12 @@ pub(super) fn check_range(
     audited.next = rebuild.next_head()?;
     audited.manifest = (rebuild.sealer).map_or(rebuild.manifest, |it| it.manifest().cloned());
     Ok(audited)
+}
+
+/// Executing these entries checks so many orders.
+pub(super) fn orders_in<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> u64 {
+    let blocks = entries.into_iter().filter_map(Entry::block);
+    blocks.map(|block| block.orders() as u64).sum()
 }
 
 fn read_copies(ledger: &AnchoredLedger, segment: &ProvenSegment) -> Result<Copies, Error> {

@@ -101,25 +101,28 @@ impl Authorship {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
+        envelope::to_cbor(&self.to_value())
+    }
+
+    pub(crate) fn to_value(&self) -> Value {
         let path = |path: &[Hash]| envelope::array(path, |hash| envelope::bytes(&hash.0));
-        envelope::to_cbor(&Value::Array(vec![
+        Value::Array(vec![
             envelope::bytes(&self.order_leaf),
             path(&self.order_path),
             self.index.into(),
             envelope::bytes(&self.salt),
             path(&self.item_path),
-        ]))
+        ])
     }
 
     /// Parses it without verifying it.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, OrderFault> {
-        let found = (bytes.len() <= Self::MAX_LEN).then(|| Self::parse(bytes));
+        let found = (bytes.len() <= Self::MAX_LEN).then(|| Self::parse(Fields::parse(bytes)?));
         (found.flatten().filter(|it| it.to_bytes() == bytes)).ok_or(OrderFault::Malformed)
     }
 
-    fn parse(bytes: &[u8]) -> Option<Self> {
+    pub(crate) fn parse(mut fields: Fields) -> Option<Self> {
         let path = |mut hashes: Fields| std::iter::from_fn(|| hashes.fixed().map(Hash)).collect();
-        let mut fields = Fields::parse(bytes)?;
         Some(Self {
             order_leaf: fields.bytes()?,
             order_path: path(fields.array()?),
