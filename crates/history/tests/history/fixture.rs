@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
+use kedge_books::limits::MAX_ITEMS;
 use kedge_books::{
     AccountChange, Batch, Change, Executor, Member, NewAccount, Payment, Request, Signer, Stamp,
     State, parties,
@@ -17,8 +18,8 @@ use kedge_store::{
     OpenPart, Payload, Sealed, Sealer, write_atomic,
 };
 use kedge_trust::{
-    Anchor, Chain, Completeness, Epoch, Evidence, Fingerprint, Format, LedgerId, Seqno, ServiceKey,
-    Term, Time,
+    Anchor, Chain, Completeness, Epoch, Evidence, Fingerprint, Format, LedgerId, Order, OwnKey,
+    Scope, Seed, Seqno, ServiceKey, SignedOrder, Term, Time,
 };
 use rand::prelude::*;
 
@@ -35,6 +36,25 @@ pub static CHANGING: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(4));
 pub static LONG: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(5));
 /// One with a block of over 8 MiB.
 pub static BULKY: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(6));
+
+/// Two in which all but the steady bank sign, also some large requests. In the second no time passes.
+pub static SIGNED: LazyLock<[Ledger; 2]> =
+    LazyLock::new(|| [7, 8].map(|seed| Ledger::upgraded_from(Format::V5, seed)));
+
+pub fn own_key(bank: &str) -> OwnKey {
+    OwnKey::from_seed([bank.len() as u8 + bank.as_bytes()[0]; 32])
+}
+
+fn signed(request: Request) -> Request {
+    let bank = request.paying_bank().unwrap();
+    if bank == "steady" {
+        return request;
+    }
+    let (seed, life) = (Seed([3; 32]), Time::from_millis(Order::LONGEST_LIFE));
+    let order = request.order(Scope::of(signer(0).ledger, &[]), (Time::UNSET, life), &seed);
+    let order = SignedOrder::by(&own_key(bank), order.unwrap());
+    request.signed(order, seed).unwrap()
+}
 
 pub fn signer(epoch: u64) -> Signer {
     Signer {
@@ -174,7 +194,11 @@ fn payments(round: u64, seed: u64) -> Request {
         reference: "x".repeat(number % 200),
         ..Default::default()
     };
-    let payments: Vec<_> = (0..random.random_range(1..150)).map(payment).collect();
+    let count = match (seed, round) {
+        (7.., 251 | 255) => MAX_ITEMS,
+        _ => random.random_range(1..150),
+    };
+    let payments: Vec<_> = (0..count).map(payment).collect();
     Request::Payments(Batch::new(sender, &format!("channel{round}"), 1, &payments).unwrap())
 }
 
@@ -187,7 +211,10 @@ impl Ledger {
     pub fn upgraded_from(format: Format, seed: u64) -> Self {
         let bank = |(number, name): (u8, &str)| Change::AddBank {
             name: name.into(),
-            key: Fingerprint([number; 32]),
+            key: match seed {
+                7.. => own_key(name).fingerprint(),
+                _ => Fingerprint([number; 32]),
+            },
         };
         let changes = (0..)
             .zip(BANKS)
@@ -202,7 +229,7 @@ impl Ledger {
             unrecorded: Vec::new(),
             leaves: Vec::new(),
             entries: Vec::new(),
-            has_clock: seed == 5,
+            has_clock: seed == 5 || seed == 7,
         };
         writer.open(genesis);
         let account = |number: usize| NewAccount {
@@ -224,7 +251,10 @@ impl Ledger {
             }
             for round in rounds {
                 earlier = writer.sealer.open_part().clone();
-                writer.execute(epoch, payments(round, seed));
+                match seed {
+                    7.. => writer.execute(epoch, signed(payments(round, seed))),
+                    _ => writer.execute(epoch, payments(round, seed)),
+                }
                 if format < Format::NEWEST && round == 400 {
                     let links = chain.links().to_vec();
                     writer.execute(epoch, Request::Upgrade(Format::NEWEST, links));

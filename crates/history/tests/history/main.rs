@@ -1,6 +1,7 @@
 //! Reading history, and looking after it, when copies are missing, damaged or false.
 
 mod archive;
+mod authors;
 mod fixture;
 mod lost_segments;
 mod maintenance;

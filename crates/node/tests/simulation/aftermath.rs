@@ -134,6 +134,7 @@ impl World {
             };
             balances = self.banks.record.check(&ledger);
             self.banks.dealers.check(&ledger);
+            self.banks.pen.check(&ledger);
         }
         self.check_receipts(&replicas);
         // A replica applies what others have committed, and may not have written it yet.

@@ -3,16 +3,20 @@
 //! They reach every machine whatever the partition, and accept any identity. So a deposed leader or
 //! a replaced service that still answers is found out.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_api::query::{Answer, HistoryQuery, Query, StateQuery};
 use kedge_api::service::Service;
 use kedge_books::{
-    Batch, Change, Detail, NewAccount, Payment, Principal, RecordedPayment, Reply, Request,
-    Transaction,
+    Batch, Change, Detail, NewAccount, OfferedOrder, Payment, Principal, RecordedPayment, Reply,
+    Request, Signers, Transaction,
 };
-use kedge_protocol::Refusal;
-use kedge_trust::{Code, Fingerprint, Seqno};
+use kedge_node::replica::Replica;
+use kedge_protocol::{Refusal, Submission};
+use kedge_trust::{
+    Code, Fingerprint, Hash, Order, OrderFault, OwnKey, Seed, Seqno, SignedOrder, Time,
+};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -20,7 +24,7 @@ use rand::{Rng, SeedableRng};
 use crate::dealers::Dealers;
 use crate::record::Record;
 use crate::tellers::Tellers;
-use crate::world::{Machine, Outcome, Task};
+use crate::world::{BEGINNING, Machine, Outcome, Task};
 
 pub const BANKS: u8 = 3;
 const ACCOUNTS: u8 = 12;
@@ -48,6 +52,77 @@ pub fn admissions() -> impl Iterator<Item = Change> {
         name: bank_name(bank),
         key: bank_key(bank),
     })
+}
+
+/// The key with which a bank signs. The first bank has none.
+fn signing_key(bank: u8) -> Option<OwnKey> {
+    (bank > 0).then(|| OwnKey::from_seed([60 + bank; 32]))
+}
+
+/// Lists those keys, and requires their banks to use them.
+pub fn signatures() -> impl Iterator<Item = Change> {
+    let of_bank = |bank| {
+        let (name, key) = (bank_name(bank), signing_key(bank)?.fingerprint());
+        let required = Change::RequireSignatures(Signers::Bank(name.clone()));
+        Some([Change::AddBank { name, key }, required])
+    };
+    (0..BANKS).filter_map(of_bank).flatten()
+}
+
+/// How the banks send their requests.
+#[derive(Clone, Copy, Default)]
+pub struct Pen {
+    /// Whether the ledger began with [`signatures`].
+    pub signs: bool,
+    now: Duration,
+}
+
+impl Pen {
+    /// Where the ledger's time is far from the true one, the bank signs again by the ledger's.
+    pub async fn submit(
+        self,
+        replica: Arc<Replica>,
+        bank: u8,
+        request: Request,
+    ) -> Result<Reply, Refusal> {
+        let unsigned = Submission::new(bank_key(bank), request);
+        let Some(key) = signing_key(bank).filter(|_| self.signs) else {
+            return Ok(replica.submit_as(unsigned).await?.reply);
+        };
+        let scope = replica.scope().ok_or_else(Refusal::no_leader)?;
+        let mut time = BEGINNING + self.now.as_millis() as u64;
+        loop {
+            let times = [time, time + Order::LONGEST_LIFE].map(Time::from_millis);
+            let seed = Seed(Hash::sha256(&time.to_le_bytes()).0);
+            let order = unsigned.request.order(scope, times.into(), &seed).unwrap();
+            let signed = Submission {
+                order: Some(OfferedOrder::of(&SignedOrder::by(&key, order), &seed)),
+                ..unsigned.clone()
+            };
+            match replica.submit_as(signed).await?.reply {
+                Reply::OrderRefused(OrderFault::Early | OrderFault::Expired, now) => {
+                    time = now.millis()
+                }
+                reply => return Ok(reply),
+            }
+        }
+    }
+
+    /// Checks that all which a signing bank has sent, and nothing else of the banks', is listed as signed.
+    pub fn check(self, ledger: &[Transaction]) {
+        let bank_of = |name: &str| (0..BANKS).find(|it| bank_name(*it) == name);
+        let keys = Vec::from_iter((0..BANKS).map(|it| Some(signing_key(it)?.fingerprint())));
+        for transaction in ledger {
+            let sender = match &transaction.detail {
+                Detail::Payment(it) | Detail::Hold(it) if it.held_at.is_none() => &it.bank,
+                Detail::Cancellation { bank, .. } => bank,
+                _ => continue,
+            };
+            let key = bank_of(sender).and_then(|it| keys[usize::from(it)]);
+            let expected = key.filter(|_| self.signs);
+            assert_eq!(transaction.signed_by, expected, "{transaction:?}");
+        }
+    }
 }
 
 pub fn accounts() -> Request {
@@ -88,6 +163,7 @@ pub fn recorded(
 
 pub struct Banks {
     pub record: Record,
+    pub pen: Pen,
     /// The machines that are asked; all of them if this is empty.
     pub targets: Vec<usize>,
     random: StdRng,
@@ -141,6 +217,7 @@ impl Banks {
         };
         Self {
             record: Record::default(),
+            pen: Pen::default(),
             targets: Vec::new(),
             random: StdRng::seed_from_u64(seed),
             payers: (0..BANKS).map(payer).collect(),
@@ -238,9 +315,9 @@ impl Banks {
             return;
         };
         let batch = Batch::new(&bank_name(payer.bank), "main", sequence, &payments);
-        let (key, request) = (bank_key(payer.bank), Request::Payments(batch.unwrap()));
+        let (pen, bank, request) = (self.pen, payer.bank, Request::Payments(batch.unwrap()));
         machine.request(|replica| async move {
-            match replica.submit(key, request).await.map(|done| done.reply) {
+            match pen.submit(replica, bank, request).await {
                 Ok(Reply::Payments { first, .. }) => assert_eq!(first, told, "paid twice"),
                 Ok(Reply::SequenceConflict { expected }) => assert!(expected > sequence + 1),
                 other => assert!(other.is_err(), "{other:?}"),
@@ -249,7 +326,8 @@ impl Banks {
     }
 
     pub fn step(&mut self, now: Duration, machines: &[Machine]) {
-        let (random, record) = (&mut self.random, &mut self.record);
+        self.pen.now = now;
+        let (pen, random, record) = (self.pen, &mut self.random, &mut self.record);
         let pick = |random: &mut StdRng| match self.targets.as_slice() {
             [] => &machines[random.random_range(0..machines.len())],
             some => &machines[some[random.random_range(0..some.len())]],
@@ -260,12 +338,12 @@ impl Banks {
             } else if payer.line.is_ready(now)
                 && (self.is_paying || (payer.is_in_doubt && !self.is_halted))
             {
-                payer.send(now, pick(random), random);
+                payer.send((now, pen), pick(random), random);
             }
         }
         self.tellers
-            .step((now, self.is_paying), pick, random, record);
-        self.dealers.step((now, self.is_paying), pick, random);
+            .step((now, self.is_paying, pen), pick, random, record);
+        self.dealers.step((now, self.is_paying, pen), pick, random);
         for reader in &mut self.readers {
             if let Some(Ok(answer)) = reader.line.poll(now, random) {
                 let (query, floor) = reader.asked.take().expect("it asked");
@@ -309,7 +387,7 @@ impl<T> Line<T> {
 impl Payer {
     /// A request that was refused for certain is never sent again, so if it is applied after all,
     /// the ledger holds a payment that nobody acknowledged.
-    fn send(&mut self, now: Duration, machine: &Machine, random: &mut StdRng) {
+    fn send(&mut self, (now, pen): (Duration, Pen), machine: &Machine, random: &mut StdRng) {
         if !self.is_in_doubt {
             let payment = |_| any_payment(self.bank, now, random);
             self.payments = (0..=self.sequence % 4).map(payment).collect();
@@ -320,9 +398,8 @@ impl Payer {
             self.sequence + 1,
             &self.payments,
         );
-        let (key, request) = (bank_key(self.bank), Request::Payments(batch.unwrap()));
-        let task =
-            machine.request(|replica| async move { Ok(replica.submit(key, request).await?.reply) });
+        let (bank, request) = (self.bank, Request::Payments(batch.unwrap()));
+        let task = machine.request(|replica| pen.submit(replica, bank, request));
         self.line.begin(now, task);
     }
 

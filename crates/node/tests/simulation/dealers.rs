@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kedge_api::service::Service;
 use kedge_books::Outcome::{Expired, Held, Released, Settled};
 use kedge_books::{
     Batch, Decision, Fate, Hold, Payment, PaymentId, Placed, Reason, Reply, Request, Transaction,
@@ -13,7 +12,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use crate::banks::{BANKS, Line, any_payment, bank_key, bank_name};
+use crate::banks::{BANKS, Line, Pen, any_payment, bank_name};
 use crate::world::Machine;
 
 /// The reference of every payment that [`Dealers::check`] accounts for.
@@ -73,7 +72,7 @@ impl Dealers {
 
     pub fn step<'a>(
         &mut self,
-        (now, is_paying): (Duration, bool),
+        (now, is_paying, pen): (Duration, bool, Pen),
         pick: impl Fn(&mut StdRng) -> &'a Machine,
         random: &mut StdRng,
     ) {
@@ -91,9 +90,7 @@ impl Dealers {
                         is_decision: matches!(request, Request::Decisions(_)),
                         known: deal.told.len(),
                     };
-                    let task = pick(random).request(|it| async move {
-                        Ok(it.submit(bank_key(bank), request).await?.reply)
-                    });
+                    let task = pick(random).request(|it| pen.submit(it, bank, request));
                     line.begin(now, task);
                 }
                 Some(Err(_)) | None => {}

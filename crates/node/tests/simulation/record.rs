@@ -48,7 +48,9 @@ impl Record {
         }
     }
 
-    pub fn note(&mut self, transaction: Transaction) {
+    pub fn note(&mut self, mut transaction: Transaction) {
+        // No acknowledgement shows it, so [`crate::banks::Pen`] checks that.
+        transaction.signed_by = None;
         let earlier = self.transactions.entry(transaction.seqno);
         let earlier = earlier.or_insert_with(|| transaction.clone());
         assert_eq!(*earlier, transaction, "P1: one seqno, two transactions");
@@ -106,6 +108,10 @@ impl Record {
         for (seqno, transaction) in (1..).map(Seqno).zip(ledger) {
             assert_eq!(transaction.seqno, seqno);
             if let Some(told) = self.transactions.get(&seqno) {
+                let told = &Transaction {
+                    signed_by: transaction.signed_by,
+                    ..told.clone()
+                };
                 assert_eq!(told, transaction, "P1: the ledger differs from an answer");
             }
             let is_payment = transaction.payment().is_some_and(|it| it.reference != DEAL);

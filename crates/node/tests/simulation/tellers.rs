@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use kedge_api::service::Service;
 use kedge_books::{
     Batch, Cancelled, Detail, Fate, Payment, PaymentId, Placed, Reason, Reply, Request, Transaction,
 };
@@ -12,7 +11,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
-use crate::banks::{BANKS, Line, any_payment, bank_key, bank_name, recorded};
+use crate::banks::{BANKS, Line, Pen, any_payment, bank_name, recorded};
 use crate::record::Record;
 use crate::world::{BEGINNING, Machine};
 
@@ -57,7 +56,7 @@ impl Tellers {
 
     pub fn step<'a>(
         &mut self,
-        (now, is_paying): (Duration, bool),
+        (now, is_paying, pen): (Duration, bool, Pen),
         pick: impl Fn(&mut StdRng) -> &'a Machine,
         random: &mut StdRng,
         record: &mut Record,
@@ -80,9 +79,7 @@ impl Tellers {
                         .filter_map(|_| self.item(bank, (now, is_paying), random))
                         .collect();
                     let task = self.request(bank, items, random).and_then(|request| {
-                        pick(random).request(|it| async move {
-                            Ok(it.submit(bank_key(bank), request).await?.reply)
-                        })
+                        pick(random).request(|it| pen.submit(it, bank, request))
                     });
                     line.begin(now, task);
                 }

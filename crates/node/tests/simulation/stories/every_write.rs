@@ -147,7 +147,7 @@ fn upgrade(victims: Victims, writes: u64) -> bool {
     world.operator.begin(plan, None);
     let is_upgraded = |status: &Option<Status>| {
         (status.iter()).any(|it| {
-            it.storage_format == Some(Format::V4.into()) && it.snapshot_seqno > Some(next)
+            it.storage_format == Some(Format::NEWEST.into()) && it.snapshot_seqno > Some(next)
         })
     };
     let has_failed = |world: &World| victims.statuses(world).iter().any(Option::is_none);
@@ -162,9 +162,10 @@ fn upgrade(victims: Victims, writes: u64) -> bool {
     world.reopen();
     // A snapshot that was cut short gives way to the next, so the banks pay on meanwhile.
     world.mend();
-    world.expect("every replica has a snapshot in format 4", |world| {
-        (world.machines.iter()).all(|it| is_upgraded(&it.status()))
-    });
+    world.expect(
+        "every replica has a snapshot in the newest format",
+        |world| (world.machines.iter()).all(|it| is_upgraded(&it.status())),
+    );
     world.audit();
     was_reached
 }

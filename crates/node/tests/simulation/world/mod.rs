@@ -26,7 +26,9 @@ use kedge_node::keeper::Keeper;
 use kedge_node::replica;
 use kedge_restore::FirstSegment;
 use kedge_store::{Archive, MemoryDisk};
-use kedge_trust::{Anchor, Epoch, Fingerprint, KeeperList, LedgerId, OwnKey, ServiceKey, Time};
+use kedge_trust::{
+    Anchor, Epoch, Fingerprint, Format, KeeperList, LedgerId, OwnKey, ServiceKey, Time,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -135,7 +137,8 @@ impl World {
             Change::AddOperator { key: OPERATOR },
             Change::SnapshotEvery(shape.snapshot_every),
         ];
-        changes.extend(banks::admissions());
+        let signs = Format::NEWEST >= Format::V5;
+        changes.extend(banks::admissions().chain(banks::signatures().filter(|_| signs)));
         changes.extend(
             keepers[..shape.keepers]
                 .iter()
@@ -149,6 +152,7 @@ impl World {
             machine.own_seed = seed;
         }
         (world.machines[shape.replicas..].iter_mut()).for_each(|it| it.is_shelved = shelves_spares);
+        world.banks.pen.signs = signs;
         world.add_keepers(keepers, keeper_seeds);
         world.found(&signer, &genesis, shape);
         world
