@@ -100,7 +100,8 @@ def test_an_altered_head_spoils_nothing(site, source, field):
     expect_all_kept(service, service.recover_as_advised())
     expect_unspoilt(service)
     formats = {file.read_bytes()[3] for file in archive.glob("ledger/*.segment")}
-    expect(formats == {4}, "only segments in format 4", formats)
+    own = service.status("replica1")["storage_format"]
+    expect(formats == {own}, "only segments in the ledger's format", formats)
 
 
 def test_a_copy_with_a_false_term_gives_way_to_a_true_one(site):

@@ -6,8 +6,8 @@
 //!
 //! Invariant: a request and its leaves give the same [items], so a block alone shows what was signed.
 
-mod instruction;
 mod authors;
+mod instruction;
 mod items;
 mod recorded;
 mod sequence;
@@ -23,9 +23,9 @@ use kedge_trust::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::authors::Cover;
 pub(crate) use self::instruction::instructed_by;
 pub use self::instruction::{Instructed, Instruction};
-pub use self::authors::Cover;
 pub use self::items::item_of;
 pub(crate) use self::recorded::{check, instructed_at, omissions};
 pub(crate) use self::sequence::Sequence;

@@ -166,6 +166,10 @@ impl Run {
             let action = script.action(&reference);
             requests.push(action.request());
             expected.push(reference.apply(&action));
+            // As a leader's does, since orders are judged by the directory before their block.
+            if format >= Format::V5 && matches!(action, Action::AddBank(_)) {
+                break;
+            }
         }
         let (block, replies) = self.leader.execute(&requests);
         assert!(replies == expected, "seed {}", self.seed);
