@@ -104,7 +104,8 @@ def agents_file(site, content=AGENTS):
 
 class Gateway:
     def __init__(self, site, service, bank, *flags, agents=AGENTS, timeout=LONG):
-        flags += "--agents", agents_file(site, agents), "--listen", f"127.0.0.1:{free_port()}"
+        flags += ("--agents", agents_file(site, agents)) if agents else ()
+        flags += "--listen", f"127.0.0.1:{free_port()}"
         self.words = [program(), "gateway", "--json", "--timeout", timeout, *flags]
         self.words += flags_of(service, bank)
         self.tls = None

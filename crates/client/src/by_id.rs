@@ -141,8 +141,8 @@ impl Client {
     pub async fn payments(&self, ids: &[PaymentId]) -> Result<Vec<Option<Transaction>>, Error> {
         let mut all = Vec::with_capacity(ids.len());
         while let Some(ids) = ids[all.len()..].chunks(MAX_ITEMS).next() {
-            let body = json(&LookupRequest { ids: ids.into() });
-            let reply = self.call(LOOKUP, Some(body)).await?;
+            let request = LookupRequest { ids: ids.into() };
+            let reply = self.look_up_for_json(&request).await?;
             let found = from_json::<LookedUp>(&reply)?.payments;
             let is_own = |(found, id): (&Option<Transaction>, &PaymentId)| {
                 let id_of = |it| PaymentResult::of(it)?.id;
@@ -156,12 +156,23 @@ impl Client {
         Ok(all)
     }
 
+    /// One request of that, and the service's reply as it came.
+    pub async fn look_up_for_json(&self, request: &LookupRequest<'_>) -> Result<Bytes, Error> {
+        self.call(LOOKUP, Some(json(request))).await
+    }
+
     /// Makes sure that no payment ever uses `id`, unless one has. The result has the status
     /// `Cancelled`, or is that payment's. It is final unless it is `Held`.
     pub async fn cancel(&self, id: PaymentId) -> Result<PaymentResult, Error> {
+        Ok(from_json(&self.cancel_for_json(id).await?)?)
+    }
+
+    /// The same, with the service's reply as it came.
+    pub async fn cancel_for_json(&self, id: PaymentId) -> Result<Bytes, Error> {
         let path = format!("/v1/payments/{}/cancel", segment(id.as_str())?);
         let (reply, _) = (self.order(&path, Bytes::new(), Asked::Cancellation(id))).await?;
-        answer_in(&reply, |it: &PaymentResult| it.id == Some(id))
+        answer_in(&reply, |it: &PaymentResult| it.id == Some(id))?;
+        Ok(reply)
     }
 }
 

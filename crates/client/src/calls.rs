@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use hyper::http::uri::PathAndQuery;
 use kedge_books::limits::check_name;
 use kedge_books::{AccountChange, Change, ClosedDay, Date, NewAccount, Payment, Transaction};
 use kedge_trust::{Epoch, Seqno};
@@ -278,6 +279,14 @@ impl Client {
         Ok(serde_json::from_slice(
             &self.read_once(url, "/v1/status").await?,
         )?)
+    }
+
+    /// Any GET, and the service's reply as it came. A node may keep it for `hold`.
+    pub async fn read(&self, path: &PathAndQuery, hold: Duration) -> Result<Bytes, Error> {
+        match path.as_str() {
+            path if path.len() <= LONGEST_QUERY => self.call_held(path, None, hold).await,
+            _ => Err(Error::Settings("that path or query is too long".into())),
+        }
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {

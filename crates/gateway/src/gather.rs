@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kedge_client::Error;
+use kedge_client::{Client, Error};
 use kedge_iso20022::Fault;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::sleep;
@@ -20,13 +20,13 @@ const WAITING: usize = 16 << 10;
 
 type Waiting<T, R> = (T, Instant, oneshot::Sender<Result<R, Unanswered>>);
 
-/// The service did not say, so the message must be sent again.
+/// The service did not say, so the message must be sent again. It has the client's error, if any.
 #[derive(Clone)]
-pub(crate) struct Unanswered(pub Fault);
+pub(crate) struct Unanswered(pub Fault, pub Option<Arc<Error>>);
 
 impl Unanswered {
     pub fn new(why: impl std::fmt::Display) -> Self {
-        Self(Fault::new("NARR", why.to_string()))
+        Self(Fault::new("NARR", why.to_string()), None)
     }
 
     pub fn busy() -> Self {
@@ -37,24 +37,27 @@ impl Unanswered {
 impl From<Error> for Unanswered {
     fn from(error: Error) -> Self {
         tracing::warn!("{error}");
-        Self::new(format_args!("{}: {error}", error.code()))
+        let Self(fault, _) = Self::new(format_args!("{}: {error}", error.code()));
+        Self(fault, Some(error.into()))
     }
 }
 
 pub(crate) struct Gatherer<T, R>(mpsc::Sender<Waiting<T, R>>);
 
 impl<T: Send + 'static, R: Send + 'static> Gatherer<T, R> {
-    /// `call` gives a result for each item, in order.
-    pub fn new<C, F>(client: &C, call: fn(C, Vec<T>) -> F) -> Self
+    /// `call` gives a result for each item, in order. It goes through `signer`, perhaps by way of `client`.
+    pub fn new<C, F>(signer: &Client, client: &C, call: fn(C, Vec<T>) -> F) -> Self
     where
         C: Clone + Send + 'static,
         F: Future<Output = Result<Vec<R>, Error>> + Send + 'static,
     {
         let (sender, mut waiting) = mpsc::channel::<Waiting<T, R>>(WAITING);
         let (client, turns) = (client.clone(), Arc::new(Semaphore::new(REQUESTS_IN_FLIGHT)));
+        let signer = signer.clone();
         let last_outage = watch::Sender::new(None::<(Instant, Unanswered)>);
         tokio::spawn(async move {
             while let Ok(turn) = turns.clone().acquire_owned().await {
+                signer.until_key_is_free().await;
                 let mut batch = Vec::new();
                 if waiting.recv_many(&mut batch, LARGEST_BATCH).await == 0 {
                     return;
@@ -100,6 +103,7 @@ impl<T: Send + 'static, R: Send + 'static> Gatherer<T, R> {
     pub async fn ask(&self, item: T) -> Result<R, Unanswered> {
         let (reply, result) = oneshot::channel();
         (self.0.try_send((item, Instant::now(), reply))).map_err(|_| Unanswered::busy())?;
-        result.await.map_err(|_| Unanswered::busy())?
+        let last = "the gateway is ending".into();
+        result.await.map_err(|_| Error::OutcomeUnknown { last })?
     }
 }

@@ -1,47 +1,57 @@
-//! The gateway's three paths.
+//! The gateway's paths, and those for ISO 20022 themselves.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use axum::Router;
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::{RawQuery, State};
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use futures::StreamExt;
 use kedge_client::Error;
-use kedge_client::wire::tcp::{BODY_PATIENCE, body_time_left};
 use kedge_client::wire::{Kinds, PageParameters};
 use kedge_iso20022::{Fault, MAX_MESSAGE_BYTES, Names, Writer, status};
 use kedge_trust::{Code, Seqno};
-use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::timeout;
 
-use crate::gather::Unanswered;
-use crate::{Gateway, new_header};
-
-/// For the bytes of all the messages that are under way.
-static ROOM: Semaphore = Semaphore::const_new(16 * MAX_MESSAGE_BYTES);
+use crate::{Gateway, body, json, new_header};
 
 pub(crate) fn router(gateway: Gateway) -> Router {
     let inbox = |kinds| get(move |gateway, query| inbox(gateway, query, kinds));
-    let paths = "use POST /v1/messages, GET /v1/inbox/payments or GET /v1/inbox/holds";
-    let astray = move |status| async move { problem(status, Code::NotFound, paths, None) };
-    Router::new()
-        .route("/v1/messages", post(message))
-        .route("/v1/inbox/payments", inbox(Kinds::Settled))
-        .route("/v1/inbox/holds", inbox(Kinds::Holds))
-        .fallback(move || astray(StatusCode::NOT_FOUND))
-        .method_not_allowed_fallback(move || astray(StatusCode::METHOD_NOT_ALLOWED))
+    let messages = match gateway.takes_messages {
+        true => Router::new()
+            .route("/v1/messages", post(message))
+            .route("/v1/inbox/payments", inbox(Kinds::Settled))
+            .route("/v1/inbox/holds", inbox(Kinds::Holds)),
+        false => Router::new(),
+    };
+    let paths = "use a bank's paths of the service's API. With --agents there are also POST \
+                 /v1/messages, GET /v1/inbox/payments and GET /v1/inbox/holds";
+    let astray = |status, code| move |uri: Uri| async move { refuse(&uri, status, code, paths) };
+    (json::router().merge(messages))
+        .fallback(astray(StatusCode::NOT_FOUND, Code::NotFound))
+        .method_not_allowed_fallback(astray(
+            StatusCode::METHOD_NOT_ALLOWED,
+            Code::MethodNotAllowed,
+        ))
         .with_state(Arc::new(gateway))
 }
 
+/// In the language of the path's own answers.
+pub(crate) fn refuse(uri: &Uri, status: StatusCode, code: Code, text: &str) -> Response {
+    match (["/v1/messages", "/v1/inbox"].iter()).any(|it| uri.path().starts_with(it)) {
+        true => problem(status, code, text, None),
+        false => json::Refusal::new(status, code, text).into_response(),
+    }
+}
+
 async fn message(State(gateway): State<Arc<Gateway>>, body: Body) -> Response {
-    let (bytes, _room) = match receive(body).await {
+    let (bytes, _room) = match body::receive(body, MAX_MESSAGE_BYTES).await {
         Ok(received) => received,
-        Err(refusal) => return *refusal,
+        Err(why) if why.code == Code::TooLarge => {
+            return refusal(why.status, &Names::default(), &Fault::too_large());
+        }
+        Err(why) => return problem(why.status, why.code, &why.text, None),
     };
     let message = kedge_iso20022::read(&bytes);
     let answer = match &message.body {
@@ -53,58 +63,6 @@ async fn message(State(gateway): State<Arc<Gateway>>, body: Body) -> Response {
     match answer.is_whole {
         true => xml(StatusCode::OK, out.take()),
         false => xml(StatusCode::SERVICE_UNAVAILABLE, out.take()),
-    }
-}
-
-async fn receive(body: Body) -> Result<(Vec<u8>, SemaphorePermit<'static>), Box<Response>> {
-    let take = |bytes: usize| {
-        let busy = |_| {
-            problem(
-                StatusCode::SERVICE_UNAVAILABLE,
-                Code::Unavailable,
-                &Unanswered::busy().0.text,
-                None,
-            )
-        };
-        ROOM.try_acquire_many(bytes as u32)
-            .map_err(busy)
-            .map_err(Box::new)
-    };
-    let too_large = || {
-        refusal(
-            StatusCode::PAYLOAD_TOO_LARGE,
-            &Names::default(),
-            &Fault::too_large(),
-        )
-    };
-    if body.size_hint().lower() > MAX_MESSAGE_BYTES as u64 {
-        return Err(too_large().into());
-    }
-    let (mut bytes, mut room, mut parts) = (Vec::new(), take(0)?, body.into_data_stream());
-    let late = |_| {
-        let text = format!("the message stood still, or only trickled, for {BODY_PATIENCE:?}");
-        problem(StatusCode::REQUEST_TIMEOUT, Code::BodyTooSlow, &text, None)
-    };
-    let began = Instant::now();
-    loop {
-        let left = body_time_left(began.elapsed(), bytes.len());
-        let Some(part) = timeout(left, parts.next()).await.map_err(late)? else {
-            return Ok((bytes, room));
-        };
-        let cut = |_| {
-            problem(
-                StatusCode::BAD_REQUEST,
-                Code::BadRequest,
-                "the message was cut short",
-                None,
-            )
-        };
-        let part = part.map_err(cut)?;
-        if bytes.len() + part.len() > MAX_MESSAGE_BYTES {
-            return Err(too_large().into());
-        }
-        room.merge(take(part.len())?);
-        bytes.extend_from_slice(&part);
     }
 }
 
@@ -161,12 +119,7 @@ fn refusal(status: StatusCode, message: &Names, fault: &Fault) -> Response {
 }
 
 /// For what is no answer to a message.
-pub(crate) fn problem(
-    status: StatusCode,
-    code: Code,
-    text: &str,
-    after: Option<Seqno>,
-) -> Response {
+fn problem(status: StatusCode, code: Code, text: &str, after: Option<Seqno>) -> Response {
     let (mut out, after) = (Writer::file(), after.map(|it| it.to_string()));
     let after = after.as_deref().map(|it| ("after", it));
     out.open(

@@ -1,4 +1,5 @@
-//! A bank's ISO 20022 gateway to the ledger.
+//! A bank's gateway to the ledger. It takes the service's own JSON, and ISO 20022, and signs, follows
+//! and retries for its callers.
 //!
 //! It stores no message. One always becomes the same payment, whose id is its UETR, and the
 //! ledger makes one payment for each id. So any message may be sent again, to any gateway.
@@ -6,9 +7,11 @@
 mod agents;
 mod answer;
 mod bars;
+mod body;
 mod gather;
 mod http;
 mod inbox;
+mod json;
 mod listen;
 mod reasons;
 mod terms;
@@ -36,6 +39,7 @@ const IN_FLIGHT: usize = 64;
 pub struct Gateway {
     client: Client,
     agents: Agents,
+    takes_messages: bool,
     rejections: Arc<Rejections>,
     notes: Gatherer<Rejection, ()>,
     bars: Gatherer<Bars, bool>,
@@ -48,28 +52,27 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// It must be made within a runtime.
-    pub fn new(client: Client, agents: Agents) -> Result<Self, Error> {
+    /// It must be made within a runtime. Without `agents` it takes no ISO 20022.
+    pub fn new(client: Client, agents: Option<Agents>) -> Result<Self, Error> {
         let client = client.trusting_no_mirror();
         let rejections = Arc::new(Rejections::open(&client)?);
         Ok(Self {
-            notes: Gatherer::new(&rejections, |rejections, all| async move {
+            notes: Gatherer::new(&client, &rejections, |rejections, all| async move {
                 let each = vec![(); all.len()];
                 rejections.note(all).await.map(|()| each)
             }),
-            decisions: Gatherer::new(&rejections, |rejections, all| async move {
+            decisions: Gatherer::new(&client, &rejections, |rejections, all| async move {
                 rejections.decide(&all, false).await
             }),
             rejections,
-            bars: Gatherer::new(&client, bars::are_set),
-            payments: Gatherer::new(&client, |client, mut all| async move {
+            bars: Gatherer::new(&client, &client, bars::are_set),
+            payments: Gatherer::new(&client, &client, |client, mut all| async move {
                 client.pay_by_id(&mut all).await
             }),
-            lookups: Gatherer::new(
-                &client,
-                |client, all| async move { client.payments(&all).await },
-            ),
-            holds: Gatherer::new(&client, |client, all| async move {
+            lookups: Gatherer::new(&client, &client, |client, all| async move {
+                client.payments(&all).await
+            }),
+            holds: Gatherer::new(&client, &client, |client, all| async move {
                 let client = &client;
                 let find =
                     |(bank, id): (String, _)| async move { client.payment_of(&bank, id).await };
@@ -79,12 +82,13 @@ impl Gateway {
                     .try_collect()
                     .await
             }),
-            cancellations: Gatherer::new(&client, |client, all| async move {
+            cancellations: Gatherer::new(&client, &client, |client, all| async move {
                 let each = stream::iter(all).map(|id| client.cancel(id));
                 each.buffered(IN_FLIGHT).try_collect().await
             }),
             client,
-            agents,
+            takes_messages: agents.is_some(),
+            agents: agents.unwrap_or_default(),
         })
     }
 }

@@ -102,7 +102,7 @@ async fn converse(
             }
             _ => return paths.call(request).boxed(),
         };
-        let refusal = http::problem(StatusCode::FORBIDDEN, Code::Forbidden, text, None);
+        let refusal = http::refuse(request.uri(), StatusCode::FORBIDDEN, Code::Forbidden, text);
         std::future::ready(Ok(refusal)).boxed()
     });
     let is_welcome = caller != Caller::Stranger;

@@ -17,9 +17,9 @@ use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Gateway {
-    /// CSV with the header agent,bank,account,currency,hold
+    /// Take ISO 20022 too, by this CSV with the header agent,bank,account,currency,hold
     #[arg(long, value_name = "FILE")]
-    agents: PathBuf,
+    agents: Option<PathBuf>,
     /// Any but a loopback address needs TLS
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:20022")]
     listen: SocketAddr,
@@ -44,7 +44,7 @@ impl Gateway {
             "anyone who can reach {address} could spend this bank's money; listen on loopback, or \
              give --tls-cert, --tls-key and --caller"
         );
-        let agents = messages::agents(&self.agents)?;
+        let agents = self.agents.as_deref().map(messages::agents).transpose()?;
         let client = Client::new(self.connection.settings()?)?;
         let gateway = kedge_gateway::Gateway::new(client, agents)?;
         let listener = TcpListener::bind(address).await;

@@ -45,7 +45,7 @@ pub enum Command {
     Payment(payment::Payment),
     /// Confirm or refuse holds (bank)
     Decide(decide::Decide),
-    /// Take and give ISO 20022 messages over HTTP (bank)
+    /// Take a bank's JSON or ISO 20022 over HTTP, and sign, follow and retry for it (bank)
     Gateway(gateway::Gateway),
     /// Show an account and its balance
     Balance(accounts::Balance),
