@@ -4,7 +4,7 @@ import os
 import subprocess
 from unittest.mock import patch
 
-from rigs.service import KEEPERS, THREE, kedge, require, within
+from rigs.service import KEEPERS, THREE, in_toml, kedge, require, unguarded, within
 
 NAME = "only-ipv6.test"
 # Stands in for the site's DNS, for the programs that the test starts.
@@ -32,7 +32,9 @@ def test_a_service_whose_names_have_only_ipv6_addresses_opens_and_pays(site):
         f'[[{service.role(name)}s]]\nname = "{name}"\nurl = "https://{NAME}:{port}"'
         for name, port in service.ports.items()
     ]
-    config.write_text("\n".join(['banks = ["bank"]', "own_keepers = true", *tables]))
+    config.write_text(
+        "\n".join(['banks = ["bank"]', "own_keepers = true", *in_toml(unguarded()), *tables])
+    )
 
     with patch.dict(os.environ, LD_PRELOAD=str(library)):
         require(kedge("init", "--config", config, "--dir", service.office).ok, "init failed")

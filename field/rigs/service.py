@@ -122,6 +122,16 @@ def has_keepers():
     return not any(program().is_relative_to(old) for old in releases().glob("0.[1-4].0"))
 
 
+def unguarded():
+    """Lines for a `cluster.toml` whose service takes plain JSON, and one operator's word."""
+    is_released = program().is_relative_to(releases())
+    return {} if is_released else {"operators_needed": 1, "unsigned": ["all"]}
+
+
+def in_toml(settings):
+    return [f"{key} = {json.dumps(value, default=str)}" for key, value in settings.items()]
+
+
 def release(version):
     """Within this block, nodes are started and commands given with that release's program."""
     return patch.dict(os.environ, KEDGE=str(released(version) / "target/release/kedge"))
@@ -208,16 +218,19 @@ class Service:
         """Nodes whose names begin with `mirror`, `spare` or `keeper` are such.
 
         A new service that names no keeper gets three, unless it is one of 0.5.0 `without_keepers`.
-        All nodes are `proxied`, or those that it names.
+        All nodes are `proxied`, or those that it names. A setting that is `None` is left out.
         """
         self.settings = settings
         is_new = "--add" not in flags and not settings.get("without_keepers")
         if is_new and not self.keepers and has_keepers():
             self.names += default_keepers
             self.ports |= {name: free_port() for name in default_keepers}
-        lines = [f"{key} = {json.dumps(value, default=str)}" for key, value in settings.items()]
+        usual = unguarded()
+        if "--add" in flags:
+            usual.pop("operators_needed", None)
+        lines = in_toml({key: it for key, it in (usual | settings).items() if it is not None})
         # With approvals, only a cap allows credit. Earlier releases know of none.
-        if settings.get("operators_needed", 1) > 1 and has_keepers():
+        if (usual | settings).get("operators_needed", 1) != 1 and has_keepers():
             lines += ["[[credit_caps]]", 'currency = "EUR"', f"amount = {NO_LIMIT}"]
         for name, port in self.ports.items():
             listen = port

@@ -49,7 +49,7 @@ enum Command {
     #[command(flatten)]
     Inspect(inspect::Command),
     #[command(flatten)]
-    Client(client::Command),
+    Client(Box<client::Command>),
     #[command(flatten)]
     #[cfg(feature = "bench")]
     Synth(synth::Command),

@@ -92,6 +92,10 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
         let message = format!("credit_caps names the bank {bank:?}, which `banks` does not list");
         bail!(Refusal::new(Code::BadSettings, message));
     }
+    if let Some(bank) = (cluster.unsigned.as_ref()).and_then(|it| it.stranger(&cluster.banks)) {
+        let message = format!("unsigned names the bank {bank:?}, which `banks` does not list");
+        bail!(Refusal::new(Code::BadSettings, message));
+    }
     let taken = [folder.identity(), folder.config(), folder.operator().key];
     let of_nodes = (cluster.machines()).map(|(_, machine)| folder.node(&machine.name).config());
     if let Some(taken) = taken.into_iter().chain(of_nodes).find(|path| path.exists()) {
@@ -193,9 +197,13 @@ pub fn admissions(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Ve
             key: folder.operator().fingerprint()?,
         },
     ];
-    let others = other_operators(folder, cluster)?.into_iter();
-    changes.extend(others.map(|key| Change::AddOperator { key }));
-    let needed = cluster.operators_needed();
+    let others = other_operators(folder, cluster)?;
+    // An earlier release may have made the folder for an import, with one key.
+    let needed = match cluster.operators_needed {
+        None if others.is_empty() => 1,
+        _ => cluster.operators_needed(),
+    };
+    changes.extend(others.into_iter().map(|key| Change::AddOperator { key }));
     changes.extend((needed > 1).then_some(Change::OperatorsNeeded(needed)));
     for name in &cluster.banks {
         changes.push(Change::AddBank {
@@ -211,6 +219,12 @@ pub fn admissions(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Ve
     changes.extend(cluster.recover_after.map(|it| it.change()));
     changes.extend(cluster.day_ends());
     changes.extend(cluster.credit_caps.iter().flatten().map(|it| it.change()));
+    changes.extend(
+        cluster
+            .unsigned
+            .iter()
+            .flat_map(|it| it.at_first(&cluster.banks)),
+    );
     Ok(changes)
 }
 

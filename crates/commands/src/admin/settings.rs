@@ -4,7 +4,8 @@
 use std::path::Path;
 
 use kedge_books::Change;
-use kedge_node::config::{OperatorConfig, RecoverAfter, TimeOfDay};
+use kedge_node::config::{OperatorConfig, RecoverAfter, TimeOfDay, Unsigned};
+use kedge_wire::Listing;
 use toml_edit::{DocumentMut, Item, Table, Value, value};
 
 use super::folder::Folder;
@@ -12,8 +13,9 @@ use super::node_lists::{edit_description, put_tables, set_sites, tables_of};
 
 /// Writes down the settings among `changes`. `config` is the absolute path of `operator.toml`.
 ///
-/// A file that lists caps lists them all, so its first comes with all the ledger's `caps`.
-pub fn note(config: &Path, changes: &[Change], caps: &[Change]) -> anyhow::Result<()> {
+/// A file that lists caps, or those who need not sign, lists them all. So those come from the ledger
+/// as it is `now`.
+pub fn note(config: &Path, changes: &[Change], now: Option<&Listing>) -> anyhow::Result<()> {
     let sites = Vec::from_iter(changes.iter().filter_map(|change| match change {
         Change::Site { name, site } => Some((name, site)),
         _ => None,
@@ -24,17 +26,40 @@ pub fn note(config: &Path, changes: &[Change], caps: &[Change]) -> anyhow::Resul
     let folder = Folder::new(&config.with_file_name("."))?;
     edit_description(&folder, &OperatorConfig::load(config)?, |document| {
         let before = document.to_string();
-        let unlisted = if document.contains_key("credit_caps") {
-            &[]
-        } else {
-            caps
-        };
+        let has_a_cap = changes
+            .iter()
+            .any(|it| matches!(it, Change::CreditCap { .. }));
+        let caps = now.filter(|_| has_a_cap && !document.contains_key("credit_caps"));
+        let unlisted = Vec::from_iter(caps.iter().flat_map(|it| &it.credit_caps).map(|it| {
+            Change::CreditCap {
+                bank: it.bank.clone(),
+                currency: it.currency.clone(),
+                amount: Some(it.amount),
+            }
+        }));
+        if let Some(now) = now.and_then(|it| it.signatures.as_ref())
+            && changes.iter().any(is_about_signing)
+        {
+            set(document, "unsigned", Value::from_iter(Unsigned::of(now).0));
+        }
         unlisted
             .iter()
             .chain(changes)
             .for_each(|change| follow(document, change));
         document.to_string() != before
     })
+}
+
+/// Whether [`note`] needs the ledger's listing for it.
+pub fn is_one_of_a_list(change: &Change) -> bool {
+    matches!(change, Change::CreditCap { .. }) || is_about_signing(change)
+}
+
+fn is_about_signing(change: &Change) -> bool {
+    matches!(
+        change,
+        Change::RequireSignatures(_) | Change::AllowUnsigned { .. }
+    )
 }
 
 fn follow(document: &mut DocumentMut, change: &Change) {

@@ -60,32 +60,21 @@ impl Changer {
     pub async fn set(&self, changes: &[Change], done: &str, out: Output) -> anyhow::Result<()> {
         self.apply(changes, done, out).await?;
         if !self.only_plans() {
-            let caps = self.caps_beside(changes).await;
+            let now = self.listing_after(changes).await;
             let note = |config: &_| {
-                settings::note(
-                    config,
-                    changes,
-                    &caps.context("cluster.toml was not updated")?,
-                )
+                let now = now.context("cluster.toml was not updated")?;
+                settings::note(config, changes, now.as_ref())
             };
             self.connection.update_files(note, out).await;
         }
         Ok(())
     }
 
-    /// All the ledger's caps on credit, if `changes` have one.
-    async fn caps_beside(&self, changes: &[Change]) -> anyhow::Result<Vec<Change>> {
-        if !(changes.iter()).any(|it| matches!(it, Change::CreditCap { .. })) {
-            return Ok(Vec::new());
+    async fn listing_after(&self, changes: &[Change]) -> anyhow::Result<Option<Listing>> {
+        match changes.iter().any(settings::is_one_of_a_list) {
+            true => Ok(Some(self.connection.client()?.directory().await?)),
+            false => Ok(None),
         }
-        let caps = self.connection.client()?.directory().await?.credit_caps;
-        Ok(Vec::from_iter(caps.into_iter().map(|it| {
-            Change::CreditCap {
-                bank: it.bank,
-                currency: it.currency,
-                amount: Some(it.amount),
-            }
-        })))
     }
 
     /// Makes `changes` and says `done`, or else plans them.

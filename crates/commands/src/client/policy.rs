@@ -1,9 +1,12 @@
 //! `kedge policy`: the directory's settings.
 
+use std::convert::Infallible;
+
 use anyhow::ensure;
+use kedge_books::Signers;
 use kedge_client::Change;
 use kedge_client::wire::Listing;
-use kedge_node::config::{RecoverAfter, TimeOfDay, TimeZone, day_rule};
+use kedge_node::config::{RecoverAfter, TimeOfDay, TimeZone, Unsigned, day_rule};
 use kedge_trust::{BanksFollow, Epoch};
 use serde_json::json;
 
@@ -34,6 +37,12 @@ pub struct Policy {
     /// The most credit that one bank, or each, may have in a currency, in minor units; or off
     #[arg(long, value_name = "[BANK:]CURRENCY=AMOUNT", value_parser = credit_cap)]
     credit_cap: Vec<Change>,
+    /// Refuse the unsigned writes of a bank, of the operators, or of all and of every new bank
+    #[arg(long, value_name = "BANK|operators|all", value_parser = signers)]
+    require_signatures: Vec<Change>,
+    /// Take a bank's unsigned writes again, which an intruder could then forge
+    #[arg(long, value_name = "BANK")]
+    allow_unsigned: Vec<String>,
     /// Let holds from before the loss that began this epoch expire, without their deciders' word
     #[arg(long, value_name = "EPOCH")]
     release_holds: Option<u64>,
@@ -45,6 +54,14 @@ fn days(text: &str) -> Result<Change, &'static str> {
     let days = (text != "off").then(|| text.parse()).transpose();
     days.map(Change::ForgetIdsAfter)
         .map_err(|_| "give a number of days, from 1, or off")
+}
+
+fn signers(text: &str) -> Result<Change, Infallible> {
+    Ok(Change::RequireSignatures(match text {
+        "all" => Signers::All,
+        "operators" => Signers::Operators,
+        bank => Signers::Bank(bank.into()),
+    }))
 }
 
 fn site(text: &str) -> Result<Change, &'static str> {
@@ -82,6 +99,9 @@ impl Policy {
             );
             changes.extend(rule.map(Change::DayEnds));
         }
+        changes.extend(self.require_signatures);
+        changes
+            .extend((self.allow_unsigned.into_iter()).map(|bank| Change::AllowUnsigned { bank }));
         let released = self.release_holds.map(Epoch);
         changes.extend(released.map(|epoch| Change::ReleaseHolds { epoch }));
         if !changes.is_empty() {
@@ -124,6 +144,10 @@ fn show(now: &Listing, out: Output) -> anyhow::Result<()> {
         "sites": now.sites,
         "version": now.version,
     });
+    if let Some(unsigned) = now.signatures.as_ref().map(Unsigned::of) {
+        text += &format!("\nunsigned = {:?}", unsigned.0);
+        policy["unsigned"] = json!(unsigned);
+    }
     if let Some(days) = now.forget_ids_after {
         text += &format!("\nids are forgotten after {days} days");
         policy["forget_ids_after"] = days.into();

@@ -1,7 +1,7 @@
 //! What `kedge status` concludes about the whole service, from what its nodes confirmed just now.
 
 use kedge_client::wire::{Listing, Readiness, Recovery, Role, Status};
-use kedge_node::config::RecoverAfter;
+use kedge_node::config::{RecoverAfter, Unsigned};
 use kedge_trust::Completeness;
 use serde::Serialize;
 
@@ -27,6 +27,8 @@ pub struct StatusSummary {
     pub site_losses: Vec<SiteLoss>,
     /// `None` unless the directory could be read.
     pub recover_after: Option<RecoverAfter>,
+    /// Those who need not sign. `None` unless the directory could be read, and the ledger takes orders.
+    pub unsigned: Option<Unsigned>,
 }
 
 impl StatusSummary {
@@ -73,6 +75,7 @@ impl StatusSummary {
         let spares = with(&[Role::Spare]).into_iter();
         let mirrors = with(&[Role::Mirror]).into_iter();
         let first = std::iter::once(words).chain(keeper_health::in_words(nodes, listing, machines));
+        let unsigned = listing.and_then(|it| it.signatures.as_ref().map(Unsigned::of));
         let sentences = [
             site_losses::in_words(&losses),
             count_of(spares.map(|it| (it.name, is_warm(it))), "spares are warm"),
@@ -83,6 +86,7 @@ impl StatusSummary {
             of_strength(nodes),
             of_readiness(nodes),
             listing.and_then(of_stops),
+            unsigned.as_ref().and_then(of_exemptions),
             of_faults(nodes),
             of_departures(nodes),
         ];
@@ -97,6 +101,7 @@ impl StatusSummary {
             can_commit,
             failures_survived,
             site_losses: losses,
+            unsigned,
             recover_after: listing.map(|it| RecoverAfter(it.recover_after_ms)),
         }
     }
@@ -234,6 +239,13 @@ fn of_readiness(nodes: &[Witness]) -> Option<String> {
 fn of_stops(listing: &Listing) -> Option<String> {
     let stopped = names(listing.stopped_banks.keys().map(String::as_str));
     (!stopped.is_empty()).then(|| format!("The payments of these banks are stopped: {stopped}."))
+}
+
+fn of_exemptions(Unsigned(exempt): &Unsigned) -> Option<String> {
+    (!exempt.is_empty()).then(|| {
+        let exempt = exempt.join(", ");
+        format!("These need not sign, so an intruder could write in their name: {exempt}.")
+    })
 }
 
 fn of_faults(nodes: &[Witness]) -> Option<String> {

@@ -55,7 +55,7 @@ impl Cluster {
                 .context("the cluster's path is not UTF-8")?;
             description.archive.get_or_insert(own_archive);
             description.disk_budget.get_or_insert(NEVER_REACHED);
-            let nodes = init::prepare(&self.folder, &description)?;
+            let nodes = init::prepare(&self.folder, &super::for_a_trial(&description))?;
             init::hand_out(&self.folder, &nodes, &anchor)?;
             folder::replace(&self.marker(), data.as_os_str().as_encoded_bytes())?;
             self.enlist(&description, &nodes)?;
@@ -77,7 +77,10 @@ impl Cluster {
         let keepers = self.listing()?.names(NodeRole::Keeper);
         self.start(&keepers, &Launch::Serve).await?;
         let mut recovery = Recovery::new(&self.folder.config(), &source.flags)?;
-        recovery.import(init::admissions(&self.folder, &description)?);
+        recovery.import(init::admissions(
+            &self.folder,
+            &super::for_a_trial(&description),
+        )?);
         // An import that has opened cannot be repeated, and its keepers may copy for long.
         let marker = self.marker();
         recovery.once_open(move || _ = fs::remove_file(&marker));

@@ -21,7 +21,7 @@ pub use import::Source;
 use kedge_books::{Change, Member};
 use kedge_client::{Client, Settings};
 use kedge_node::config::{
-    CapSetting, ClusterConfig, Machine, NodeRole, RecoverAfter, TimeOfDay, TimeZone,
+    CapSetting, ClusterConfig, Machine, NodeRole, RecoverAfter, TimeOfDay, TimeZone, Unsigned,
 };
 use kedge_trust::{BanksFollow, Code};
 pub use listing::{Listing, Node};
@@ -80,6 +80,9 @@ pub struct Shape {
     /// How many of them must approve a recovery or a change of keys or replicas [default: 1]
     #[arg(long, value_name = "N")]
     pub operators_needed: Option<NonZeroU32>,
+    /// Refuse every write that its bank or operator has not signed, such as one by curl
+    #[arg(long)]
+    pub require_signatures: bool,
     /// The most credit that one bank, or each, may have in a currency. With approvals, no cap means none
     #[arg(long, value_name = "[BANK:]CURRENCY=AMOUNT", value_parser = cap)]
     pub credit_cap: Vec<CapSetting>,
@@ -126,6 +129,7 @@ impl Default for Shape {
             disk_budget: None,
             operators: None,
             operators_needed: None,
+            require_signatures: false,
             credit_cap: Vec::new(),
         }
     }
@@ -134,6 +138,16 @@ impl Default for Shape {
 #[derive(Clone)]
 pub struct Cluster {
     pub folder: Folder,
+}
+
+/// What a local cluster's description leaves open is one operator, and no need to sign. Its file does
+/// not say so, or a copy of that would weaken a service on real machines.
+fn for_a_trial(description: &ClusterConfig) -> ClusterConfig {
+    ClusterConfig {
+        operators_needed: description.operators_needed.or(Some(NonZeroU32::MIN)),
+        unsigned: description.unsigned.clone().or(Some(Unsigned::all())),
+        ..description.clone()
+    }
 }
 
 /// The name of a local cluster's bank, counting from 1.
@@ -164,8 +178,8 @@ impl Cluster {
     /// Makes the keys, folders and genesis record of a new cluster, and starts nothing.
     pub fn create(&self, shape: &Shape) -> anyhow::Result<()> {
         let description = self.describe(shape)?;
-        let nodes = init::prepare(&self.folder, &description)?;
-        init::found(&self.folder, &description)?;
+        let nodes = init::prepare(&self.folder, &for_a_trial(&description))?;
+        init::found(&self.folder, &for_a_trial(&description))?;
         self.enlist(&description, &nodes)
     }
 
@@ -271,6 +285,7 @@ impl Cluster {
             leader_timeout: None,
             operators: shape.operators,
             operators_needed: shape.operators_needed,
+            unsigned: shape.require_signatures.then(Unsigned::default),
             banks_follow: shape.banks_follow,
             sites_needed: None,
             without_keepers: false,

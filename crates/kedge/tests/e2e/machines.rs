@@ -53,7 +53,9 @@ impl Site {
     /// Runs `kedge init` for the machines `numbers`, moves their folders there, and starts them.
     fn prepare(&mut self, flags: &str, numbers: std::ops::Range<usize>) {
         let mut text =
-            "\u{feff}banks = ['bank01']\r\nsnapshot_every = 40\r\n".to_owned() + &self.settings;
+            "\u{feff}banks = ['bank01']\r\nsnapshot_every = 40\r\noperators_needed = 1\r\n"
+                .to_owned()
+                + &self.settings;
         for number in numbers.clone() {
             let url = &self.urls[number];
             let listen = url.trim_start_matches("https://");
@@ -66,6 +68,9 @@ impl Site {
 
     /// The same, for a description that lacks only the keepers.
     fn init(&mut self, mut text: String, flags: &str, numbers: std::ops::Range<usize>) {
+        // The witness sends plain JSON.
+        let top = text.find('\n').expect("it has lines") + 1;
+        text.insert_str(top, "unsigned = ['all']\n");
         for Node { name, url, .. } in self.lender.keepers() {
             let listen = url.trim_start_matches("https://");
             text += &format!("[[keepers]]\nurl = '{url}'\nname = '{name}'\nlisten = '{listen}'\n");

@@ -12,8 +12,8 @@ use kedge_trust::{BanksFollow, KeeperList};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CapSetting, ConfigError, NodeRole, RecoverAfter, Settings, TimeOfDay, TimeZone, check_aliases,
-    check_url, day_rule, load, settle_archive,
+    CapSetting, ConfigError, NodeRole, RecoverAfter, Settings, TimeOfDay, TimeZone, Unsigned,
+    check_aliases, check_url, day_rule, load, settle_archive,
 };
 
 const MAX_NAME_BYTES: usize = 64;
@@ -33,9 +33,12 @@ pub struct ClusterConfig {
     pub disk_budget: Option<ByteSize>,
     pub leader_timeout: Option<super::LeaderTimeout>,
     /// How many operators must approve a recovery, or a change to operators, replicas or banks' keys.
+    /// By default two, unless there is only one.
     pub operators_needed: Option<NonZeroU32>,
-    /// How many operators to make keys for. By default, as many as are needed.
+    /// How many operators to make keys for. By default as many as `operators_needed` says, or else three.
     pub operators: Option<NonZeroU32>,
+    /// Those who need not sign their writes. By default, in a new service, nobody.
+    pub unsigned: Option<Unsigned>,
     pub banks_follow: Option<BanksFollow>,
     /// A file from 0.5.0 may have these two. They set nothing.
     pub sites_needed: Option<NonZeroU32>,
@@ -92,12 +95,11 @@ impl ClusterConfig {
     }
 
     pub fn operators_needed(&self) -> u32 {
-        self.operators_needed.map_or(1, NonZeroU32::get)
+        (self.operators_needed).map_or(self.operators().min(2), NonZeroU32::get)
     }
 
     pub fn operators(&self) -> u32 {
-        self.operators
-            .map_or(self.operators_needed(), NonZeroU32::get)
+        (self.operators.or(self.operators_needed)).map_or(3, NonZeroU32::get)
     }
 
     /// The directory's settings that the file gives a value.

@@ -10,6 +10,7 @@ mod leader_timeout;
 mod node;
 mod operator;
 mod policy;
+mod unsigned;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -21,6 +22,7 @@ pub use node::{NodeConfig, NodeRole};
 pub use operator::OperatorConfig;
 pub use policy::{CapSetting, RecoverAfter};
 use serde::de::DeserializeOwned;
+pub use unsigned::Unsigned;
 
 /// A file that lists a thousand mirrors takes about 200 kB.
 const MAX_FILE_BYTES: usize = 2 << 20;

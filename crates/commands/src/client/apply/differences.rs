@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use kedge_books::Signers;
 use kedge_client::wire::Listing;
 use kedge_client::{Change, Member};
 use kedge_node::config::NodeRole::{self, Keeper, Mirror, Replica, Spare};
@@ -29,6 +30,8 @@ pub struct Goal<'a> {
     cluster: &'a ClusterConfig,
     prepared: &'a OperatorConfig,
     nodes: Vec<(NodeRole, Member)>,
+    /// Who must sign, of the banks that there were at first.
+    signing: Vec<Change>,
 }
 
 impl<'a> Goal<'a> {
@@ -64,7 +67,14 @@ impl<'a> Goal<'a> {
             Err(bad(format!("{name} {problem}")))
         };
         let nodes = cluster.machines().map(identify).collect::<Result<_, _>>()?;
+        let banks = Vec::from_iter(now.banks.keys().cloned());
+        let unsigned = cluster.unsigned.as_ref();
+        let known = [&banks[..], &cluster.banks].concat();
+        if let Some(bank) = unsigned.and_then(|it| it.stranger(&known)) {
+            return Err(bad(format!("unsigned names {bank:?}, which is no bank")));
+        }
         Ok(Self {
+            signing: unsigned.map(|it| it.settings(&banks)).unwrap_or_default(),
             cluster,
             prepared,
             nodes,
@@ -193,7 +203,8 @@ impl<'a> Goal<'a> {
             let (name, site) = (it.name.clone(), it.site.clone()?);
             Some(Change::Site { name, site })
         });
-        sites.chain(self.cluster.stated_settings()).collect()
+        let stated = self.cluster.stated_settings().chain(self.signing.clone());
+        sites.chain(stated).collect()
     }
 
     /// A file that lists caps lists them all.
@@ -252,8 +263,20 @@ fn present_value(setting: &Change, now: &Listing) -> Option<String> {
                 (now.credit_caps.iter()).find(|it| (&it.bank, &it.currency) == (bank, currency));
             unless_same(cap.map(|it| it.amount), *amount)
         }
+        Change::RequireSignatures(of) => (!must_sign(of, now)).then(|| "not required".into()),
+        Change::AllowUnsigned { bank } => {
+            must_sign(&Signers::Bank(bank.clone()), now).then(|| "required".into())
+        }
         other => unreachable!("cluster.toml cannot ask for {other:?}"),
     }
+}
+
+fn must_sign(who: &Signers, now: &Listing) -> bool {
+    now.signatures.as_ref().is_some_and(|now| match who {
+        Signers::All => now.operators && now.banks && now.unsigned.is_empty(),
+        Signers::Operators => now.operators,
+        Signers::Bank(bank) => !now.unsigned.contains(bank),
+    })
 }
 
 fn listed(now: &Listing) -> Nodes<'_> {
