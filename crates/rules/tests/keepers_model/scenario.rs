@@ -244,6 +244,9 @@ impl Model for Scenario {
         vec![World {
             keepers: (0..count).map(|at| Arc::new(keeper(at))).collect(),
             alike: (0..count).take_while(is_in_all).count(),
+            victims: self.victims,
+            damaged: self.damaged,
+            down: self.down,
             leaders: [Log::GENESIS, Log::GENESIS, Log::EMPTY].map(leader),
             runs: std::array::from_fn(|_| Attempt::Fencing),
             words: Default::default(),

@@ -115,6 +115,10 @@ pub struct World {
     pub keepers: Vec<Arc<Keeper>>,
     /// Keepers below this number are in every list, so those that never restarted are alike.
     pub alike: usize,
+    /// As in the scenario. Keepers are alike only if the same can still befall them.
+    pub victims: &'static [usize],
+    pub damaged: &'static [usize],
+    pub down: usize,
     pub leaders: [Leader; LEADERS],
     pub runs: [Attempt; MOST_RUNS],
     /// The leaders' words, then the runs'.
@@ -157,6 +161,16 @@ impl World {
         self.leaders.iter().map(|leader| leader.released)
     }
 
+    fn fate(&self, at: usize) -> impl Hash {
+        let has_faults_left = self.restarts_left + self.rollbacks_left > 0;
+        let to_damage = &self.damaged[..self.damages_left.into()];
+        (
+            has_faults_left && self.victims.contains(&at),
+            to_damage.iter().position(|it| *it == at),
+            at + self.down >= self.keepers.len(),
+        )
+    }
+
     /// Everything about one keeper, with its name only if it differs from the others by more than that.
     fn hash_keeper(&self, at: usize) -> u64 {
         let hash_answer = |answer: &Answer, hasher: &mut _| {
@@ -169,6 +183,7 @@ impl World {
         (at >= self.alike || standing.start().round > 0)
             .then_some(at)
             .hash(&mut hasher);
+        self.fate(at).hash(&mut hasher);
         (
             standing.identity,
             &standing.starts,
