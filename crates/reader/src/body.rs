@@ -81,14 +81,25 @@ impl Reader {
 
     /// The segment's delta, if some copy has the one that `evidence` names.
     pub fn delta(&self, segment: &ProvenSegment, evidence: &Evidence) -> Result<Delta, Error> {
+        self.delta_if(segment, |delta| delta.hash() == evidence.delta)
+    }
+
+    /// Any well-formed copy of the segment's delta. Nothing vouches for it.
+    pub fn unproved_delta(&self, segment: &ProvenSegment) -> Result<Delta, Error> {
+        self.delta_if(segment, |_| true)
+    }
+
+    fn delta_if(
+        &self,
+        segment: &ProvenSegment,
+        fits: impl Fn(&Delta) -> bool,
+    ) -> Result<Delta, Error> {
         self.first_good(segment.name(), |copy| {
             let bytes = self.with_summary(segment, copy, |sealed| sealed.delta(&*copy.source))?;
             let delta = Delta::decode(bytes).ok();
-            delta
-                .filter(|delta| delta.hash() == evidence.delta)
-                .ok_or_else(|| {
-                    copy.damaged(segment.first(), "its delta is not the one in the evidence")
-                })
+            delta.filter(&fits).ok_or_else(|| {
+                copy.damaged(segment.first(), "its delta is not the one in the evidence")
+            })
         })
     }
 

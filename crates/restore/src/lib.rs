@@ -48,6 +48,7 @@ mod slices;
 mod sources;
 mod tail;
 mod timeline;
+mod unendorsed;
 
 pub use audit::{Audit, audit};
 pub use backup::{Backup, RunCheck, back_up, keep_opening};

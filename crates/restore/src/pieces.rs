@@ -139,7 +139,7 @@ impl<'a> Pieces<'a> {
         })
     }
 
-    fn unverified(
+    pub fn unverified(
         &self,
         candidate: &Candidate,
         file: &SnapshotFile,

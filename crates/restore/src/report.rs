@@ -120,7 +120,8 @@ pub enum Path {
     FullReplay,
     /// A replica that kept running held the state already.
     Memory,
-    /// The last resort, where a gap in the ledger defeats both a snapshot's chain and a full replay.
+    /// Slices, or other bytes that only a digest vouches for, where a gap in the ledger defeats both
+    /// a snapshot's chain and a full replay.
     Slices,
 }
 

@@ -6,6 +6,7 @@
 //! 3. If that is impossible too, the snapshots that fell to their sidecars, once more without
 //!    them.
 //! 4. If a gap hides a snapshot's chain, the slices alone.
+//! 5. Failing those, a snapshot whose receipt was lost, if it leads to a proven cut's digest.
 //!
 //! So a sidecar decides how long a restore takes, and never whether it succeeds.
 
@@ -31,7 +32,7 @@ use crate::report::Rejected;
 use crate::restored::{Restored, Snapshot, StateOrigin};
 use crate::slices::{Jump, Jumped, Older, Slices};
 use crate::timeline::Timeline;
-use crate::{Error, Sources};
+use crate::{Error, Sources, unendorsed};
 
 /// The operator's say in a restore.
 #[derive(Clone, Debug, Default)]
@@ -69,6 +70,7 @@ pub fn restore(
         rejected: Vec::new(),
         second_chances: Vec::new(),
         behind_gap: None,
+        unendorsed: Vec::new(),
         must_replay: options.full_replay,
     };
     let relay = options.relay.clone().map(|it| origin.meter.on_fetch(it));
@@ -165,6 +167,8 @@ struct Search<'a> {
     second_chances: Vec<Candidate>,
     /// The newest snapshot that a gap kept from being verified or used.
     behind_gap: Option<Candidate>,
+    /// Those whose receipts this ledger does not bear out, newest first.
+    unendorsed: Vec<Candidate>,
     must_replay: bool,
 }
 
@@ -197,7 +201,7 @@ impl Search<'_> {
             if let Ok(None) | Err(Error::Ledger(_)) = found
                 && has_gap
                 && !self.must_replay
-                && let Some(found) = self.slices_alone()?
+                && let Some(found) = self.across_gap()?
             {
                 return Ok(found);
             }
@@ -224,7 +228,11 @@ impl Search<'_> {
             }
             match self.try_snapshot(&candidate, sidecars) {
                 Ok(found) => return Ok(Some(found)),
-                Err(Unused::Rejected(rejected)) => self.rejected.push(rejected),
+                Err(Unused::Rejected(rejected)) => {
+                    (self.unendorsed)
+                        .extend((rejected.code == Code::NotEndorsed).then_some(candidate));
+                    self.rejected.push(rejected);
+                }
                 Err(Unused::BadSidecar(rejected)) => {
                     self.rejected.push(rejected);
                     self.second_chances.push(candidate);
@@ -369,6 +377,25 @@ impl Search<'_> {
             });
         }
         until_copies_run_out(|| self.cross((State::empty(), None), Jump::default(), Mode::Full))
+    }
+
+    fn across_gap(&self) -> Result<Option<Found>, Error> {
+        if let Some(found) = self.slices_alone()? {
+            return Ok(Some(found));
+        }
+        for candidate in self.unendorsed.iter().chain(&self.behind_gap) {
+            self.progress.advance(0)?;
+            let attempt = || {
+                let proved = unendorsed::prove(self.ledger, &self.pieces, candidate);
+                let cross = |state| self.cross(state, Jump::default(), Mode::Deltas);
+                proved.map(cross).transpose()
+            };
+            match until_copies_run_out(attempt) {
+                Ok(None) | Err(Error::Ledger(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        Ok(None)
     }
 
     /// With a sidecar, a snapshot would have lent its terms, which may lie in the gap too. So
