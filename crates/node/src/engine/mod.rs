@@ -15,6 +15,7 @@ mod edit;
 mod forward;
 mod gate;
 mod guard;
+mod heartbeats;
 mod horizon;
 mod ids;
 mod keepers;

@@ -26,6 +26,7 @@ use openraft::type_config::alias::SnapshotOf;
 use tokio::time::{Instant, timeout};
 
 use super::Core;
+use super::heartbeats::Heartbeats;
 use super::packer::Packer;
 use super::types::{self, RaftVote, Types};
 
@@ -81,12 +82,14 @@ impl RaftNetworkFactory<Types> for Outbound {
             for_heartbeats: for_heartbeats.clone(),
             own: self.connection(member),
             shared: self.core.host.connection(member),
+            heartbeats: None,
         }
     }
 
     async fn new_heartbeat_client(&mut self, id: u64, member: &Member) -> Peer {
         let mut peer = self.new_client(id, member).await;
         peer.own = peer.for_heartbeats.clone();
+        peer.heartbeats = Some(Heartbeats::new(self.core.host.setup.leader_timeout.get()));
         peer
     }
 }
@@ -96,6 +99,8 @@ pub struct Peer {
     own: Arc<Connection>,
     for_heartbeats: Arc<Connection>,
     shared: Arc<Connection>,
+    /// Set if this carries heartbeats, and nothing else.
+    heartbeats: Option<Heartbeats>,
 }
 
 fn unreachable(refusal: Refusal) -> Unreachable<Types> {
@@ -136,18 +141,26 @@ impl Peer {
         let term = leader.candidacy.term;
         let (turn, asked) = (log.release.next_turn(), Instant::now());
         // Raft purges no entry that it still plans to send, and only a failure ends a plan.
-        let reply = match append.entries.iter().any(types::is_stand_in) {
-            true => None,
-            false => Some(
-                self.own
-                    .send(&append.under(self.core.identity), idle_timeout)
-                    .await,
-            ),
+        let is_readable = !append.entries.iter().any(types::is_stand_in);
+        let call = is_readable.then(|| append.under(self.core.identity));
+        let sent = match call {
+            Some(call) => {
+                let reply = self.own.send(&call, idle_timeout).await;
+                Some((reply, self.heartbeats.as_ref().zip(Some(call))))
+            }
+            None => None,
         };
         async move {
             let unreadable =
                 || unreachable(Refusal::catching_up("its next entries are unreadable"));
-            let (answer, reading) = reply.ok_or_else(unreadable)?.await.map_err(unreachable)?;
+            let reply = match sent.ok_or_else(unreadable)? {
+                (reply, Some((heartbeats, call))) => {
+                    let repeat = || self.own.send(&call, idle_timeout);
+                    heartbeats.repeat_until(reply, asked, repeat).await
+                }
+                (reply, None) => reply.await,
+            };
+            let (answer, reading) = reply.map_err(unreachable)?;
             let follower = self.own.id();
             self.core.note_reading(follower, reading, asked);
             match answer {

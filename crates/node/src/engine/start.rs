@@ -30,7 +30,7 @@ fn config(lease: LeaderTimeout) -> Config {
     Config {
         cluster_name: "kedge".into(),
         // The longest timeout is the lease. Raft stands a random timeout after it.
-        heartbeat_interval: 50,
+        heartbeat_interval: super::heartbeats::INTERVAL.as_millis() as u64,
         election_timeout_min: lease * 4 / 7,
         election_timeout_max: lease,
         enable_elect: false,
