@@ -9,7 +9,6 @@ import subprocess
 import pytest
 
 from rigs.disks import library
-from rigs.gaps import LOST_RECEIPT, lacks_a_receipt
 from rigs.images import files, go_back, take_images
 from rigs.operators import kept
 from rigs.service import LONG, expect, kedge, program, require
@@ -37,8 +36,8 @@ def references(folder):
 
 
 class Storm:
-    def __init__(self, request, site, seed):
-        self.request, self.site, self.choose = request, site, random.Random(seed)
+    def __init__(self, site, seed):
+        self.site, self.choose = site, random.Random(seed)
         self.service = site.service(snapshot_every=300)
         self.images = take_images(self.service, site.dir / "images")
         self.killer = library(site, "killer", KILLER)
@@ -82,8 +81,6 @@ class Storm:
         self.service.restore(self.backup)
         self.service.seqno = 0
         recovery = self.service.recover_as_advised()
-        if not recovery.ok and lacks_a_receipt(self.service):
-            self.request.applymarker(LOST_RECEIPT)
         expect(recovery.ok, "a recovery from the interrupted backup", recovery)
         count = kept(self.service)
         expect(count >= self.complete, f"{self.complete} payments", (count, recovery.text))
@@ -127,7 +124,7 @@ class Storm:
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_whatever_a_backup_has_held_it_holds_for_ever(request, site, seed):
-    storm = Storm(request, site, seed)
+def test_whatever_a_backup_has_held_it_holds_for_ever(site, seed):
+    storm = Storm(site, seed)
     kills = sum(storm.step() for _ in range(10))
     require(kills, "no refresh was killed")

@@ -9,9 +9,8 @@ import pytest
 
 from rigs.disasters import destroy
 from rigs.gaps import (
-    LOST_RECEIPT,
     await_segments,
-    lacks_a_receipt,
+    expect_kept,
     pay_a_segment,
     sealed,
     snapshots,
@@ -19,7 +18,6 @@ from rigs.gaps import (
 from rigs.images import flip
 from rigs.mirrors import await_whole, rot
 from rigs.operators import CLEAN, await_evidence, await_signed, kept
-from rigs.outages import begin_recovery
 from rigs.service import (
     LONG,
     THREE,
@@ -126,7 +124,6 @@ def pay_two_segments_at_once(service):
     return second - first == 250 and has_snapshot and (first, second)
 
 
-@LOST_RECEIPT
 def test_a_snapshot_that_crosses_a_gap_serves_although_its_receipt_was_lost(site):
     service = site.service(snapshot_every=250)
     pay_a_segment(service)
@@ -138,13 +135,6 @@ def test_a_snapshot_that_crosses_a_gap_serves_although_its_receipt_was_lost(site
     service.restore(backup)
     last = service.recover("--dry-run").json["error"]["last"]
 
-    command = begin_recovery(site, service, "--without-archive", "--accept-loss-after", str(last))
-    require(
-        within(LONG, lambda: lacks_a_receipt(service) or command.poll() is not None), "it hangs"
-    )
-    expect(
-        not lacks_a_receipt(service),
-        "the keepers to restore",
-        service.log(service.keepers[0])[-600:],
-    )
-    assert command.wait() == 0
+    recovery = service.recover("--without-archive", "--accept-loss-after", str(last))
+    expect_kept(service, recovery, service.paid)
+    expect(service.try_to_pay(seconds=LONG), "a payment", "none")

@@ -6,17 +6,7 @@ from signal import SIGCONT, SIGSTOP
 
 from rigs.operators import await_evidence, kept
 from rigs.outages import lose_disks
-from rigs.service import LONG, THREE, expect, known_issue, require, sealed_ends, within
-
-LOST_RECEIPT = known_issue("new keepers cannot use a snapshot whose receipt was lost")
-
-
-def lacks_a_receipt(service):
-    """Whether a new keeper meets that known issue."""
-    return any(
-        "cannot be proved" in it and "not_endorsed" in it
-        for it in map(service.log, service.keepers)
-    )
+from rigs.service import LONG, THREE, expect, require, sealed_ends, within
 
 
 def sealed(folder):
