@@ -26,7 +26,7 @@ impl Format {
     /// Every format, oldest first.
     pub const ALL: [Self; 4] = [Self::V1, Self::V2, Self::V3, Self::V4];
     /// The newest that this program can write.
-    pub const NEWEST: Self = Self::V4;
+    pub const NEWEST: Self = Self::V5;
 
     /// The format that brought the layout of this one's leaves, which is all that a bank reads.
     #[must_use]
