@@ -16,7 +16,7 @@ use super::index::Index;
 use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome};
 use crate::batch::Order;
 use crate::cache::GROUP;
-use crate::directory::{BankNumber, Change, Directory, Principal};
+use crate::directory::{BankNumber, Change, Principal};
 use crate::effects::{BalanceChange, ChannelChange, Effects, LimitChange};
 use crate::intent::{Version, Versions};
 use crate::limits::MAX_CHANNELS;
@@ -358,7 +358,7 @@ impl IndexedState {
     ) -> Result<Vec<ChangeRecord>, String> {
         let mut directory = (*self.state.directory).clone();
         let (mut made, has_versions) = (Vec::new(), self.state.format >= Format::V4);
-        if has_versions && directory == Directory::default() {
+        if has_versions && directory == *State::new(self.state.format).directory {
             directory.versions = Versions::from_the_start().into();
         }
         for (change, by) in changes {

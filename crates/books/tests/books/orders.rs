@@ -444,3 +444,11 @@ fn the_upgrade_brings_orders_and_requires_them_of_nobody() {
     let (block, _) = service.ask(NORTH, send(&[named("b", 1)]));
     assert_eq!(kinds(&block), [Kind::Order, Kind::ExtendedPayment]);
 }
+
+#[test]
+fn a_ledger_that_begins_with_orders_knows_that_no_earlier_format_came_first() {
+    let leader = small(Format::V5);
+    for executor in [&leader.executor, &leader.follower()] {
+        assert!(!executor.state().directory().may_predate_format_4());
+    }
+}
