@@ -447,7 +447,10 @@ fn the_upgrade_brings_orders_and_requires_them_of_nobody() {
 
 #[test]
 fn a_ledger_that_begins_with_orders_knows_that_no_earlier_format_came_first() {
-    let leader = small(Format::V5);
+    let (mut leader, Signer { key, ledger, .. }) = (Leader::empty_in(Format::V5), signer());
+    let key = key.public();
+    let bank = Request::Changes(vec![add_bank("north", 1)]);
+    leader.commit(&[Request::Genesis { ledger, key }, bank]);
     for executor in [&leader.executor, &leader.follower()] {
         assert!(!executor.state().directory().may_predate_format_4());
     }

@@ -57,7 +57,8 @@ fn the_seed_fixes_the_payments_on_any_number_of_threads_and_keys_are_fresh() {
 
 #[test]
 fn a_history_can_begin_in_format_1_and_every_path_restores_it_alike() {
-    for (part, formats) in [("1MB", &[1, 4][..]), ("0", &[1, 4]), ("2MB", &[1])] {
+    let both = [1, kedge_trust::Format::NEWEST.into()];
+    for (part, formats) in [("1MB", &both[..]), ("0", &both), ("2MB", &[1])] {
         let flags = format!("--size 2MB --snapshot-every 100 --recoveries 4 --format-1 {part}");
         let history = History::synth(&flags);
         let segments = history.segments();
