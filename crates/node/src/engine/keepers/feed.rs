@@ -35,6 +35,8 @@ const HEARTBEAT: Duration = Duration::from_millis(100);
 const WAKING_HEARTBEAT: Duration = Duration::from_millis(10);
 /// Signs of life are at least this far apart, however many messages there are.
 const PULSE_INTERVAL: Duration = Duration::from_millis(20);
+/// How often the last release is told again.
+const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 const HISTORY_INTERVAL: Duration = Duration::from_millis(500);
 /// A keeper whose clock is slow keeps pace with the ledger, a little behind it.
 const BRIEF_WAIT_MILLIS: u64 = 2000;
@@ -72,7 +74,7 @@ async fn keep_feeding(engine: &Engine, term: Term, connection: &Connection) {
             connection,
             reader: core.ledger.reader(),
             sent: None,
-            told_released: Seqno(0),
+            told_released: None,
             heartbeat: HEARTBEAT,
             pulsed: None,
         };
@@ -110,7 +112,7 @@ struct Feed<'a> {
     reader: LogReader,
     /// Where the keeper's log ends once it has all that is in flight, if it may be sent more.
     sent: Option<End>,
-    told_released: Seqno,
+    told_released: Option<(Seqno, Instant)>,
     heartbeat: Duration,
     pulsed: Option<Instant>,
 }
@@ -213,13 +215,20 @@ impl Feed<'_> {
         Some(pulse)
     }
 
-    /// What this leader has released, signed, unless the keeper has been told.
+    /// What this leader has released, signed, unless the keeper has just been told.
+    ///
+    /// A keeper restarts or reloads between two messages, so no call fails. If it were told only once, it
+    /// would not commit the last block before the next payment.
     fn news_of_release(&mut self) -> Option<Bytes> {
         let seqno = self.core.applied.borrow().seqno;
         let signer = self.core.signer()?;
-        (self.told_released < seqno && seqno <= self.sent?.seqno).then_some(())?;
+        let is_known = |(told, when): (Seqno, Instant)| {
+            told >= seqno && when.elapsed() < RELEASE_INTERVAL
+        };
+        let is_news = seqno > Seqno(0) && !self.told_released.is_some_and(is_known);
+        (is_news && seqno <= self.sent?.seqno).then_some(())?;
         let released: Checkpoint = self.core.ledger.checkpoint_at(seqno)?;
-        self.told_released = seqno;
+        self.told_released = Some((seqno, Instant::now()));
         Some(released.sign(&signer.key, signer.ledger, signer.epoch))
     }
 
