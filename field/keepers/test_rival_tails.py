@@ -8,13 +8,11 @@ import pytest
 from rigs.disasters import lose_everything
 from rigs.keepers import clone_of, counts, holders, payment
 from rigs.operators import APPROVALS, code, kept, killed_recovery, loss_after, planned, settle
-from rigs.outages import WATCH
 from rigs.service import (
     KEEPERS,
     LONG,
     UNLIKELY_ANSWER,
     expect,
-    known_issue,
     release,
     require,
     within,
@@ -35,8 +33,8 @@ def pay_before_a_lull(service, clone):
     within(LONG, lambda: all(map(has_noted, KEEPERS[2:])))
 
 
-def pay_as_two_keepers_fail(service, clone):
-    """They hold the payment, and never hear that it was released."""
+def pay_on_two_keepers(service, clone):
+    """For all that the last keeper knows, it held either payment, and was rolled back."""
 
     def is_held():
         clone.call("replica1", "/v1/payments", payment("acknowledged"))
@@ -45,6 +43,11 @@ def pay_as_two_keepers_fail(service, clone):
     require(clone.balance() == 0, "the clone does not answer")
     service.signal(SIGSTOP, KEEPERS[4])
     require(within(LONG, is_held), "not on two keepers")
+
+
+def pay_as_two_keepers_fail(service, clone):
+    """They hold the payment, and never hear that it was released."""
+    pay_on_two_keepers(service, clone)
     service.kill(*KEEPERS[2:4])
     service.signal(SIGCONT, KEEPERS[4])
     require(within(LONG, lambda: KEEPERS[4] in holders(service, "acknowledged")), "not on three")
@@ -110,15 +113,17 @@ def test_keepers_wake_beside_a_branch_that_their_disks_show_to_be_dead(isolated_
     assert kept(service) == paid
 
 
-@known_issue("keepers that restart beside a rival block, before they have noted a release")
 def test_keepers_wake_beside_a_branch_that_only_two_hold(isolated_site):
     service = restart_with_two_tails(isolated_site, pay_as_two_keepers_fail)
-    wake = within(WATCH, lambda: all(counts(service, it) for it in KEEPERS))
+    wake = within(LONG, lambda: all(counts(service, it) for it in KEEPERS))
     expect(wake, "five keepers that count", service.status("keeper3").get("message"))
+    recovery = service.recover()
+    expect(recovery.json.get("completeness") == "keepers", "the keepers' word", recovery)
+    assert has_paid(service, "acknowledged") and not has_paid(service, "branch")
 
 
 def test_a_recovery_names_the_rival_histories_that_only_an_attestation_tells_apart(isolated_site):
-    service = restart_with_two_tails(isolated_site, pay_as_two_keepers_fail)
+    service = restart_with_two_tails(isolated_site, pay_on_two_keepers)
 
     def is_told():
         refusal = service.recover()

@@ -12,16 +12,7 @@ notes the release of a last block that has stood for a round. That costs one syn
 
 **Not done.** Letting a keeper give way to any log that is signed as released. A thief of the service key could then take payments from keepers.
 
-**What is left.** Keepers 1 and 2 hold block x, and 3 to 5 hold block y, and they restart before they have noted a release. Perhaps y was acknowledged. Or x was, by
-1 to 3, and keeper 3 was then put back from an image, was sent y, and restarted. Their disks are the same in both cases, so that takes `--disks-intact`.
-
-This is no proof, since disks could hold more. Noting that a keeper held y while it counted is not enough: an image from that time can be put back after it has woken
-without y, and confirmed x. The others would also have to remember which of its starts it has forgotten. That changes the rule of waking, and needs a model whose images
-can lie on a branch. It was reasoned through, and not built.
-
-A second look found a way that may hold, from [how a new disk asks for its past](keepers-that-could-not-know.md). A keeper would restart under its last start that
-counted, and take a new one only once no other keeper shows a later. If all five are heard, and three held y under such a start, none of the three ever confirmed x.
-That needs the end at that start in the note and in the greeting's reply, whose layouts 0.5.0 fixes. It was not built either. Keepers that wait now raise an alarm.
+**What was left.** Keepers 1 and 2 hold block x, and 3 to 5 hold block y, and they restart before they have noted a release. That took `--disks-intact`, until [keepers stored what they held while they counted](../decisions/rival-last-blocks.md).
 
 **Cost.** Waking now trusts the service's signature on a release, in a log from before the start. To abuse that takes the service key,
 an image of a keeper's machine, and a further restart of that keeper.

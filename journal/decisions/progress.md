@@ -49,12 +49,15 @@ The machine was overloaded, so only about 100 free seeds were run. The last thre
 
 ## A false withdrawal
 
-A keeper takes a withdrawal on one other keeper's word, so one that lies can end the operators' precedence. It takes a listed node in the wrong hands too, and keepers are trusted not to lie.
+A keeper took a withdrawal on one other keeper's word, so one that lied could end the operators' precedence. It takes a listed node in the wrong hands too, and keepers are trusted not to lie.
 
-| option | why not |
+| option | verdict |
 | --- | --- |
-| Two keepers must show it | A withdrawal that three have stored may be left on one, which is within the promises. |
-| The operator signs it, and keepers pass the signature on | This is the fix, and it was not built. A keeper's note and its reply to a greeting have no room for it, in the layouts that 0.5.0 fixes, so it needs a file and a call of its own. |
+| Two keepers must show it | No: a withdrawal that three have stored may be left on one, which is within the promises. |
+| The operator signs it, and keepers pass the signature on | Built. A keeper's note and its reply to a greeting have no room for it, in the layouts that 0.5.0 fixes, so it has a call of its own, and lies in `keeper-proofs`. |
+
+A keeper checks the signature and the approvals as it would the operator's own call. Without them it takes the other's fence, less the withdrawal. So a withdrawal by the command of 0.5.0, or one that only keepers of 0.5.0 hold, does not spread, and must be repeated.
+With the safeguard left out, the model finds a node that outbids the operators in 9 steps.
 
 A model, testing withdrawals, found a plainer fault. A killed run had fenced two keepers, and the withdrawal reached the other three, which had nothing to store. The command reported success. It now refuses.
 

@@ -82,7 +82,7 @@ A keeper cannot tell a restart from a rollback, so after every start it does not
 3. The keeper copies the highest fence and record, and fetches the entries up to each end.
 4. It counts once it holds the ends of three of the other four that are *whole*. They need not count themselves, so all wake after a power cut.
 
-It need not hold an end that comes before, or parts from, what its own disk showed to be released when it was loaded. In a lull it notes the release of its last block for that.
+It need not hold an end that comes before, or parts from, what its own disk showed to be released when it was loaded. In a lull it notes the release of its last block for that. Nor need it hold a rival of [what a majority held while it counted](../decisions/rival-last-blocks.md).
 
 A keeper is whole unless it knows that it may have held more. After each sync and verdict it notes its end beside its key, in `pledge`, and syncs
 that before it answers. It also syncs there each change of its fence or record. So it knows a disk that was cut, emptied or put back, as it knows a damaged one. Such a keeper asks for more before it wakes,

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use kedge_protocol::keeper::{Awaited, Delivery, Greeted, Keep, KeeperCall, Standing};
-use kedge_protocol::steps::{KeeperReport, KeptSuccessor, RecoveryStep};
+use kedge_protocol::steps::{KeeperReport, KeptSuccessor, RecoveryStep, SignedWithdraw};
 use kedge_protocol::{Entries, pack};
-use kedge_rules::keepers::Answer;
+use kedge_rules::keepers::{Answer, Past};
 use kedge_trust::{Checkpoint, Fingerprint, Lineage};
 use serde::de::DeserializeOwned;
 
@@ -25,7 +25,7 @@ type Note = (
 /// Gives how many bytes it took, if they were well formed.
 type Decoder = fn(&[u8]) -> Option<usize>;
 
-const DECODERS: [Decoder; 9] = [
+const DECODERS: [Decoder; 11] = [
     call,
     taken::<RecoveryStep>,
     taken::<Answer>,
@@ -35,6 +35,8 @@ const DECODERS: [Decoder; 9] = [
     taken::<KeeperReport>,
     taken::<KeptSuccessor>,
     taken::<Note>,
+    taken::<Past>,
+    taken::<SignedWithdraw>,
 ];
 
 pub fn run(input: &[u8]) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kedge_rules::keepers::unattended::Lull;
-use kedge_rules::keepers::{self, Answer, End, Start};
+use kedge_rules::keepers::{self, Answer, End, Past, Start};
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, Index, ReplicaId, outline};
 use kedge_trust::{
@@ -15,7 +15,7 @@ use kedge_trust::{
 use serde::{Deserialize, Serialize};
 
 use super::request::requests;
-use super::steps::{Authority, KeeperReport, KeptSuccessor};
+use super::steps::{Authority, KeeperReport, KeptSuccessor, SignedWithdraw};
 use crate::{Entries, Reading};
 
 /// A keeper's fence, with its record of a successor.
@@ -45,6 +45,8 @@ requests! {
         KeepTimed(KeepTimed) -> (Answer, Reading),
         AgreeToChange(AgreeToChange) -> Awaited,
         VouchFor(VouchFor) -> Signature,
+        Past(AskPast) -> (Answer, Past),
+        Withdrawal(AskWithdrawal) -> Option<SignedWithdraw>,
     }
 }
 
@@ -202,6 +204,14 @@ pub struct Greeted {
     /// How the service fell silent, if it has, and this keeper has run since before that.
     pub lull: Option<Lull>,
 }
+
+/// A keeper that cannot wake beside a rival block asks what another can prove. From version 4 on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskPast;
+
+/// Asks for the proof of the withdrawal that a keeper's fence shows. From version 4 on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskWithdrawal;
 
 /// Asks for the way from the caller's identity to the keeper's.
 #[derive(Debug, Serialize, Deserialize)]

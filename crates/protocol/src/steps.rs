@@ -74,6 +74,7 @@ requests! {
         AskLacking(AskLacking) -> Lacking,
         PrepareBridge(PrepareBridge) -> Prepared,
         CheckSealed(CheckSealed) -> SealedHistory,
+        SignedWithdraw(SignedWithdraw) -> bool,
     }
 }
 
@@ -712,6 +713,7 @@ impl RecoveryStep {
             | Self::AskLacking(_)
             | Self::KeeperLook(_)
             | Self::KeeperWithdraw(_)
+            | Self::SignedWithdraw(_)
             | Self::Rehearse(_)
             | Self::TryChoices(_)
             | Self::CheckSealed(_)

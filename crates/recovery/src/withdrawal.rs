@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use kedge_peer::Network;
-use kedge_protocol::steps::{KeeperLook, KeeperWithdraw};
+use kedge_peer::{Network, Version};
+use kedge_protocol::steps::{KeeperLook, KeeperWithdraw, SignedWithdraw};
 use kedge_protocol::{Connection, Refusal, Request};
 use kedge_restore::Warning;
 use kedge_rules::fence::Ballot;
@@ -59,13 +59,17 @@ pub async fn withdraw(plan: Plan, network: Arc<dyn Network>) -> Result<Withdrawa
         return Err(too_few(problem, &refusals));
     }
     let ballots = words().flat_map(|it| &it.fence).map(|it| it.ballot);
-    let step = &KeeperWithdraw {
+    let step = KeeperWithdraw {
         ballot: Ballot::above(ballots, plan.attempt),
         approval: plan.approval,
-    }
-    .under(identity);
-    let told =
-        (looks.iter()).map(async |(keeper, _)| Ok((keeper, keeper.ask(step, GONE_AFTER).await?)));
+    };
+    let signed = (plan.own_key).map(|key| SignedWithdraw::by(&key, identity, step.clone()));
+    let (signed, plain) = (&signed.map(|it| it.under(identity)), &step.under(identity));
+    let told = looks.iter().map(async |(keeper, _)| {
+        let is_new = keeper.version().await? >= Version::V4;
+        let call = signed.as_ref().filter(|_| is_new).unwrap_or(plain);
+        Ok((keeper, keeper.ask(call, GONE_AFTER).await?))
+    });
     let told = answers(join_all(told).await, &mut refusals);
 
     if !are_enough(told.iter().map(|(keeper, _)| keeper.id()).collect()) {

@@ -66,6 +66,10 @@ pub enum Safeguard {
     ReadsAwaitKeepersEnds,
     /// A keeper sets its log aside only for one that a majority holds.
     OnlyAMajorityDisplacesABranch,
+    /// Restarted keepers settle rival blocks only by what they held while they counted.
+    KeepersStandByWhatTheyCounted,
+    /// And only if a majority of the others knows of no start that such a keeper has forgotten.
+    OthersRememberForgottenStarts,
     /// A keeper on another branch does not vouch for the log that a recovery takes.
     BranchesAreNoWitnesses,
     /// Unless its log parts from one that is released beyond that point.
@@ -94,6 +98,8 @@ pub enum Safeguard {
     WithdrawalsHaveBallots,
     /// A keeper that counts takes a withdrawal from another.
     WithdrawalsSpread,
+    /// But only with the operator's signature.
+    WithdrawalsAreSigned,
     /// No automatic run goes by an attestation.
     OnlyOperatorsAttest,
     /// A keeper holds a block only once it has executed it.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use kedge_protocol::keeper::{
-    AgreeToChange, AskEntries, AskLineage, AwaitSilence, FindIds, Greet, HasHistory, Introduce,
-    Keep, KeepTimed, KeeperCall, Plea, Probe, VouchFor, VouchForPolicy,
+    AgreeToChange, AskEntries, AskLineage, AskPast, AskWithdrawal, AwaitSilence, FindIds, Greet,
+    HasHistory, Introduce, Keep, KeepTimed, KeeperCall, Plea, Probe, VouchFor, VouchForPolicy,
 };
 use kedge_protocol::{
     AskHoldings, Call, FetchEntries, Reading, Refusal, ReplicaCall, Reply, Request,
@@ -135,6 +135,13 @@ impl Keeper {
             }
             KeeperCall::Entries(asked) if self.is_fellow(&caller) => {
                 AskEntries::reply(Ok(self.held(&identity)?.entries(asked).await))
+            }
+            KeeperCall::Past(AskPast) if self.is_fellow(&caller) => {
+                let (answer, stance) = self.answer_for(&self.held(&identity)?)?;
+                AskPast::reply(Ok((answer, stance.proofs.past.clone())))
+            }
+            KeeperCall::Withdrawal(AskWithdrawal) if self.is_fellow(&caller) => {
+                AskWithdrawal::reply(Ok(self.stance().proofs.withdrawal.clone()))
             }
             KeeperCall::Lineage(AskLineage) if self.may_read(&caller) => {
                 AskLineage::reply(self.lineage_from(identity))

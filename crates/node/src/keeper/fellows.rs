@@ -8,17 +8,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kedge_books::Member;
-use kedge_protocol::keeper::{Ending, Greet, Greeted};
+use kedge_peer::Version;
+use kedge_protocol::keeper::{AskPast, Ending, Greet, Greeted};
 use kedge_protocol::steps::{Authority, KeptSuccessor};
 use kedge_protocol::{Refusal, Request};
-use kedge_rules::keepers::{Disk, End, Fenced, Heard};
+use kedge_rules::keepers::{Disk, End, Fenced, Heard, settled};
 use kedge_store::ReplicaId;
 use kedge_tasks::gather;
 use kedge_trust::{Checkpoint, Fingerprint};
 use tokio::time::{sleep, timeout};
 
 use super::load::LogSource;
+use super::note::Stance;
 use super::{Held, Keeper};
 
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -114,7 +117,8 @@ impl Keeper {
 
     /// Takes in the replies, and gives the keepers that have gone on under another identity.
     pub(super) async fn hear(&self, held: &Held, round: Round) -> Vec<Member> {
-        let round = self.without_revoked_fences(held, round).await;
+        let mut round = self.without_revoked_fences(held, round).await;
+        let withdrawal = self.check_withdrawals(held, &mut round).await;
         let parent_end = |successor: &KeptSuccessor| Checkpoint::of(&successor.opening.head.start);
         let mut held_ends = BTreeSet::new();
         for (_, greeted) in round.values() {
@@ -125,19 +129,26 @@ impl Keeper {
                 held_ends.insert(parent_end(successor));
             }
         }
-        let hearing = self.change_note(move |note, waking| {
-            let was_suspended = note.standing.fenced() == Fenced::ByOperators;
-            let is_elsewhere = |(_, it): &(Member, Greeted)| {
-                let (standing, ending) = (&mut note.standing, it.ending.as_ref());
-                let holds_log_of = |successor: &_| held_ends.contains(&parent_end(successor));
-                waking.hear(standing, &it.answer, ending, holds_log_of) == Heard::Elsewhere
-            };
-            let elsewhere = round.into_values().filter(is_elsewhere);
-            let elsewhere = elsewhere.map(|(fellow, _)| fellow).collect();
-            // Whoever withdraws a recovery wants the nodes to finish it.
-            note.is_stopped &= !was_suspended || note.standing.fenced() == Fenced::ByOperators;
-            elsewhere
-        });
+        let hearing = self.change_stance(
+            move |Stance {
+                      note,
+                      proofs,
+                      waking,
+                  }| {
+                proofs.withdrawal = withdrawal.or(proofs.withdrawal.take());
+                let was_suspended = note.standing.fenced() == Fenced::ByOperators;
+                let is_elsewhere = |(_, it): &(Member, Greeted)| {
+                    let (standing, ending) = (&mut note.standing, it.ending.as_ref());
+                    let holds_log_of = |successor: &_| held_ends.contains(&parent_end(successor));
+                    waking.hear(standing, &it.answer, ending, holds_log_of) == Heard::Elsewhere
+                };
+                let elsewhere = round.into_values().filter(is_elsewhere);
+                let elsewhere = elsewhere.map(|(fellow, _)| fellow).collect();
+                // Whoever withdraws a recovery wants the nodes to finish it.
+                note.is_stopped &= !was_suspended || note.standing.fenced() == Fenced::ByOperators;
+                elsewhere
+            },
+        );
         hearing.await.unwrap_or_default()
     }
 
@@ -186,9 +197,14 @@ impl Keeper {
                 synced.extend((held.holds(rival).await == Some(true)).then_some(rival));
             }
             if !is_held {
-                let is_void = self
-                    .is_void(held, round.get(&id).map(|it| &it.0), end)
+                let (fellow, greeted) = round.get(&id).map(|(a, b)| (a, b)).unzip();
+                let mut is_void = self
+                    .is_void(held, (fellow, end), held.released_before)
                     .await;
+                if is_void != Some(true) && greeted.is_some_and(|it| it.holds == Some(false)) {
+                    let point = self.settled_point(held, round).await;
+                    is_void = self.is_void(held, (fellow, end), point).await;
+                }
                 let noting = self.change_note(move |note, waking| {
                     // A log that was copied has only its donor's word for what is released.
                     match is_void == Some(true) && note.standing.disk == Disk::Whole {
@@ -208,9 +224,34 @@ impl Keeper {
         }
     }
 
-    /// Whether the `end` of `fellow` comes before, or parts from, what was released as this log was loaded.
-    async fn is_void(&self, held: &Held, fellow: Option<&Member>, end: End) -> Option<bool> {
-        let (start, point) = (self.stance().note.standing.start(), held.released_before?);
+    /// How far a majority, of those in `round` and this keeper, stands by this log.
+    async fn settled_point(&self, held: &Held, round: &Round) -> Option<Checkpoint> {
+        let (ledger, lists) = (&held.log.ledger, held.lists());
+        let call = &AskPast.under(ledger.identity);
+        let ask = async |(fellow, _): &(Member, Greeted)| {
+            let connection = self.host.connection(fellow);
+            (connection.version().await.ok()? >= Version::V4).then_some(())?;
+            let reply = connection.ask(call, CALL_TIMEOUT).await.ok();
+            reply.filter(|(answer, _)| answer.keeper == connection.id())
+        };
+        let replies = join_all(Vec::from_iter(round.values().map(ask))).await;
+        let (answer, stance) = self.answer(|| Some(held.log.end()));
+        let end = answer.end?;
+        let own = (answer, stance.proofs.past.clone());
+        let replies = Vec::from_iter(replies.into_iter().flatten().chain([own]));
+        settled(ledger.identity, &lists, &replies, |it| {
+            it.seqno <= end.seqno && ledger.checkpoint_at(it.seqno) == Some(*it)
+        })
+    }
+
+    /// Whether the `end` of `fellow` comes before, or parts from, a `point` that has no released rival.
+    async fn is_void(
+        &self,
+        held: &Held,
+        (fellow, end): (Option<&Member>, End),
+        point: Option<Checkpoint>,
+    ) -> Option<bool> {
+        let (start, point) = (self.stance().note.standing.start(), point?);
         if end.seqno <= point.seqno {
             return Some(true);
         }

@@ -10,7 +10,8 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use kedge_protocol::Refusal;
 use kedge_protocol::keeper::Standing;
-use kedge_rules::keepers::{self, Answer, End, Waking};
+use kedge_protocol::steps::SignedWithdraw;
+use kedge_rules::keepers::{self, Answer, End, Past, Waking};
 use kedge_store::{Disk, Miss, read_note, write_note};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Epoch, Fingerprint, Lineage};
@@ -23,6 +24,7 @@ use super::pledging::Pledger;
 use crate::host::Host;
 
 const FILE: &str = "keeper";
+const PROOFS_FILE: &str = "keeper-proofs";
 
 /// The order of the fields is part of the format.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -87,10 +89,20 @@ fn epoch_of(anchor: &Anchor) -> Epoch {
     anchor.minted_for().map_or(Epoch(0), |(_, epoch)| epoch)
 }
 
+/// What a keeper can prove to the others. Release 0.5.0 must read the note, so this has a file of its own.
+/// Losing it can only make keepers wait.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Proofs {
+    pub past: Past,
+    /// The last that it has taken, under whichever identity.
+    pub withdrawal: Option<SignedWithdraw>,
+}
+
 /// The note, and how far this process has come towards counting, at one moment.
 #[derive(Clone)]
 pub struct Stance {
     pub note: Note,
+    pub proofs: Proofs,
     pub waking: Waking,
 }
 
@@ -99,7 +111,7 @@ pub struct NoteFile {
     pledger: Arc<Pledger>,
     current: ArcSwap<Stance>,
     /// What the disk holds. The lock is held while that changes.
-    stored: Mutex<Option<Note>>,
+    stored: Mutex<(Option<Note>, Option<Proofs>)>,
     writing_since: Mutex<Option<Instant>>,
 }
 
@@ -136,7 +148,13 @@ impl NoteFile {
             (note.standing, note.certificate) = (Standing::empty(host.id, identity, epoch), None);
         }
         let anchor = note.successor_of(&supplied).unwrap_or(supplied);
+        let stored_proofs = read_note::<Proofs>(&*disk, PROOFS_FILE).ok().flatten();
+        let (mut proofs, starts) = (
+            stored_proofs.clone().unwrap_or_default(),
+            note.standing.starts.clone(),
+        );
         let mut waking = Waking::start(&mut note.standing, host.setup.start);
+        proofs.past.restart(&starts, &note.standing);
         note.move_to(&mut waking, &anchor);
         let is_own = (stored.as_ref()).is_some_and(|it| it.standing.keeper == host.id);
         // A note that has never heard of the identity last held is from before a recovery.
@@ -150,12 +168,17 @@ impl NoteFile {
         if pledger.identity().map_or(note.is_whole(), has_forgotten) {
             waking.note_loss(&mut note.standing);
         }
+        proofs.past.note(&note.standing, false);
         pledger.note_disk(note.is_whole())?;
         let file = Self {
             disk,
             pledger: pledger.clone(),
-            current: ArcSwap::from_pointee(Stance { note, waking }),
-            stored: Mutex::new(stored),
+            current: ArcSwap::from_pointee(Stance {
+                note,
+                proofs,
+                waking,
+            }),
+            stored: Mutex::new((stored, stored_proofs)),
             writing_since: Mutex::default(),
         };
         Ok((file, anchor))
@@ -173,11 +196,12 @@ impl NoteFile {
     }
 
     /// Blocks.
-    fn update<T>(&self, change: impl FnOnce(&mut Note, &mut Waking) -> T) -> Result<T, Refusal> {
-        let mut stored = self.stored.lock();
+    fn update<T>(&self, change: impl FnOnce(&mut Stance) -> T) -> Result<T, Refusal> {
+        let (stored, stored_proofs) = &mut *self.stored.lock();
         let before = self.current.load_full();
         let mut stance = Stance::clone(&before);
-        let result = change(&mut stance.note, &mut stance.waking);
+        let result = change(&mut stance);
+        (stance.proofs.past).note(&stance.note.standing, stance.waking.counts());
         let (note, was_whole) = (&mut stance.note, before.note.is_whole());
         let (identity, is_whole) = (note.standing.identity, note.is_whole());
         if is_whole != was_whole {
@@ -186,11 +210,13 @@ impl NoteFile {
         if is_whole && (!was_whole || note.standing.ending != before.note.standing.ending) {
             note.revision = note.revision.max(self.pledger.revision(&identity)) + 1;
         }
+        if stored_proofs.as_ref() != Some(&stance.proofs) {
+            self.write(PROOFS_FILE, &stance.proofs)?;
+            *stored_proofs = Some(stance.proofs.clone());
+        }
         // A keeper's rounds come here twice a second, so a note that was deleted is soon back.
         if stored.as_ref() != Some(&stance.note) || self.disk.length(FILE).is_err() {
-            *self.writing_since.lock() = Some(Instant::now());
-            write_note(&*self.disk, FILE, &stance.note)?;
-            *self.writing_since.lock() = None;
+            self.write(FILE, &stance.note)?;
             *stored = Some(stance.note.clone());
         }
         if is_whole {
@@ -198,6 +224,13 @@ impl NoteFile {
         }
         self.current.store(Arc::new(stance));
         Ok(result)
+    }
+
+    fn write(&self, name: &str, content: &impl Serialize) -> Result<(), Refusal> {
+        *self.writing_since.lock() = Some(Instant::now());
+        write_note(&*self.disk, name, content)?;
+        *self.writing_since.lock() = None;
+        Ok(())
     }
 }
 
@@ -220,6 +253,14 @@ impl Keeper {
     pub(super) async fn change_note<T: Send + 'static>(
         &self,
         change: impl FnOnce(&mut Note, &mut Waking) -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        (self.change_stance(|it| change(&mut it.note, &mut it.waking))).await
+    }
+
+    /// The same, for the proofs too.
+    pub(super) async fn change_stance<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&mut Stance) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
         let note = self.note.clone();
         let changed = offload(move || note.update(change)).await;
@@ -250,5 +291,19 @@ mod tests {
             let authority = note.standing.ending.unwrap().authority;
             assert_eq!(authority.runner().is_some(), has_runner);
         }
+    }
+
+    /// A keeper wrote them once it had taken a withdrawal, and had restarted.
+    #[test]
+    fn the_golden_proofs_keep_their_signature() {
+        let proofs: Proofs = read_note(&LocalDisk::new(GOLDEN), PROOFS_FILE)
+            .unwrap()
+            .unwrap();
+        assert!(encode_note(&proofs) == std::fs::read(format!("{GOLDEN}/{PROOFS_FILE}")).unwrap());
+        assert!(proofs.past != Past::default());
+        let identity = "7ca0cce4b1ef96455fb026ee8513fa4924bd7874221fced677a957f38a5dce28";
+        let withdrawal = proofs.withdrawal.unwrap();
+        assert!(withdrawal.signer(identity.parse().unwrap()).is_some());
+        assert_eq!(withdrawal.signer(Fingerprint([0; 32])), None);
     }
 }

@@ -260,6 +260,8 @@ impl Keeper {
         let ledger = self.ledger.open(loaded).await?;
         let (upkeep, reader) = (self.upkeep_of(&ledger), ledger.reader().into());
         let log = self.take_over(ledger).await;
+        let end = log.end().checkpoint();
+        (self.change_stance(move |it| it.proofs.past.note_loaded(end))).await?;
         let noted = self.stance().note.released;
         let noted = noted.filter(|it| log.ledger.checkpoint_at(it.seqno) == Some(*it));
         let released = log.reach.borrow().released;

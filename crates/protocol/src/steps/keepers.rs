@@ -10,8 +10,8 @@ use kedge_rules::keepers::{Answer, End, Report};
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
 use kedge_trust::{
-    Checkpoint, Fingerprint, Hash, KeeperList, KeeperSuccession, Lineage, Signature, Signed,
-    Silence, Statement, Term,
+    Checkpoint, Fingerprint, Hash, KeeperList, KeeperSuccession, Lineage, OwnKey, Signature,
+    Signed, Silence, Statement, Term,
 };
 use serde::{Deserialize, Serialize};
 
@@ -133,11 +133,41 @@ pub struct KeeperFence {
 
 /// An operator gives up a recovery, so that one may start by itself and finish it. The fence stays.
 /// The reply says whether there was anything to give up.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct KeeperWithdraw {
     /// Above every fence that is given up.
     pub ballot: Ballot,
     pub approval: Option<Proposal>,
+}
+
+/// The same from version 4 on. Only such a withdrawal passes from one keeper to another.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct SignedWithdraw {
+    pub step: KeeperWithdraw,
+    pub signature: Signature,
+}
+
+impl SignedWithdraw {
+    pub fn by(key: &OwnKey, identity: Fingerprint, step: KeeperWithdraw) -> Self {
+        let signature = key.sign(&Withdrawn(identity, step.ballot));
+        Self { step, signature }
+    }
+
+    /// Whose word it is, if it is about `identity`.
+    pub fn signer(&self, identity: Fingerprint) -> Option<Fingerprint> {
+        (self.signature).signer(&Withdrawn(identity, self.step.ballot))
+    }
+}
+
+#[derive(Serialize)]
+struct Withdrawn(Fingerprint, Ballot);
+
+impl Statement for Withdrawn {
+    const DOMAIN: &'static str = "application/kedge.withdrawal.v1";
+
+    fn fields(&self) -> Vec<Value> {
+        packed(self)
+    }
 }
 
 /// What a keeper tells a recovery, all as of the end of its log.

@@ -34,6 +34,7 @@ const NOTES: &[&str] = &[
     "contents",
     "kedge-archive-conflict",
     "keeper",
+    "keeper-proofs",
     "keepers",
     "known",
     "mirrors",

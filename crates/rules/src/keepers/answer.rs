@@ -51,6 +51,10 @@ impl Starts {
         }
     }
 
+    pub(super) fn iter(&self) -> impl Iterator<Item = (&ReplicaId, &Start)> {
+        self.0.iter()
+    }
+
     pub fn merge(&mut self, other: &Self) {
         for (keeper, start) in &other.0 {
             self.note(*keeper, *start);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::fence::{Ballot, Fence, Outbid};
 use crate::safeguards::Safeguard::{
     OperatorsOutrankAutomaticRuns, RecordsAreCopiedWithTheirLogs, WakingCopiesRecords,
-    WakingCopiesSuspensions, WithdrawalsHaveBallots, WithdrawalsSpread,
+    WakingCopiesSuspensions, WithdrawalsAreSigned, WithdrawalsHaveBallots, WithdrawalsSpread,
 };
 
 /// The most rounds by which one request raises a fence. Rounds saturate, so a single request for the
@@ -125,6 +125,22 @@ impl<S: Clone, A: Authority> Ending<S, A> {
             withdraws: true,
         });
         Ok(())
+    }
+
+    /// The ballot of its withdrawal, if that is the operators' latest word here, and is news to `own`.
+    pub fn withdrawal_after(&self, own: Option<&Self>) -> Option<Ballot> {
+        let is_news = |it: &Order| it.withdraws && Some(*it) > own.and_then(|own| own.order);
+        self.order.filter(is_news).map(|it| it.ballot)
+    }
+
+    /// Drops the withdrawal from another keeper's fence, unless operators are `proved` to have gone so far.
+    ///
+    /// Operators fence the keepers, since ransomware has the spares. One keeper says that they have
+    /// withdrawn. The others believe it, and a spare takes the next service key.
+    pub fn doubt_withdrawal(&mut self, proved: Option<Ballot>) {
+        if self.withdrawal_after(None) > proved && WithdrawalsAreSigned.is_kept() {
+            self.order = None;
+        }
     }
 
     /// Takes the withdrawal that `other` holds, if that is the operators' latest word.

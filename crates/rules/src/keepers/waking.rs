@@ -225,7 +225,8 @@ impl Waking {
     }
 
     /// Takes in that the `end` of `keeper` has nothing released that this log lacks: it comes before, or
-    /// parts from, what this keeper's own disk showed to be released when it started.
+    /// parts from, what this keeper's own disk showed to be released when it started, or what is
+    /// [settled](super::settled).
     ///
     /// Two keepers hold a dead branch, or an end too old to compare, and all five restart. None could
     /// hold the ends of three others, so none would ever count.

@@ -2,19 +2,22 @@
 
 use std::ops::Range;
 
-use kedge_rules::keepers::{Disk, Fenced, Standing, Starts, Tally, Waking};
+use kedge_rules::keepers::{Disk, Ending, Fenced, Past, Standing, Starts, Tally, Waking, settled};
 use kedge_rules::quorum::Quorum;
 
 use crate::log::Log;
-use crate::scenario::{Run, Scenario, Step};
+use crate::recovery::ballot;
+use crate::scenario::{Mistake, Run, Scenario, Step};
 use crate::world::{By, Keeper, World, id};
 
-/// What is left on a disk that goes back. It has always forgotten every start.
+/// What is left on a disk that goes back. Unless it was copied, it has forgotten every start.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Image {
     Nothing,
     Unfenced(Log),
     BeforeTheRecord,
+    /// The world's image, which has forgotten only what came after it.
+    Copied,
 }
 
 fn standing_at(keeper: usize, log: Log) -> Standing<Log, By> {
@@ -27,6 +30,7 @@ pub fn founder(keeper: usize) -> Keeper {
     Keeper {
         waking: Waking::start(&mut standing, u64::MAX),
         standing,
+        past: Past::default(),
         log: Log::GENESIS,
         released_before: Log::EMPTY,
         is_restored: false,
@@ -49,15 +53,17 @@ pub fn awake(at: usize) -> Keeper {
     keeper
 }
 
-impl World {
-    pub fn restart(&mut self, keeper: usize) {
-        self.restarts_left -= 1;
-        self.start(keeper);
+impl Scenario {
+    pub fn restart(&self, world: &mut World, keeper: usize) {
+        world.restarts_left -= 1;
+        self.start(world, keeper);
     }
 
-    pub fn roll_back(&mut self, at: usize, to: Image) {
-        self.rollbacks_left -= 1;
-        let keeper = self.keeper(at);
+    pub fn roll_back(&self, world: &mut World, at: usize, to: Image) {
+        world.rollbacks_left -= 1;
+        let image = world.image.clone();
+        let keeper = world.keeper(at);
+        keeper.past = Past::default();
         match to {
             Image::Nothing => {
                 (keeper.standing, keeper.log) = (standing_at(at, Log::EMPTY), Log::EMPTY)
@@ -66,6 +72,7 @@ impl World {
                 (keeper.standing, keeper.log) = (standing_at(at, log), log);
                 keeper.standing.disk = Disk::Whole;
             }
+            Image::Copied => *keeper = Keeper::clone(&image.expect("one was made")),
             Image::BeforeTheRecord => {
                 keeper.standing.starts = Starts::default();
                 if let Some(ending) = &mut keeper.standing.ending {
@@ -74,42 +81,71 @@ impl World {
             }
         }
         keeper.is_restored = true;
-        self.start(at);
+        self.start(world, at);
     }
 
     /// The keeper finds its log damaged or cut, and with `is_emptied` its note gone too.
-    pub fn damage(&mut self, at: usize, is_emptied: bool) {
-        self.damages_left -= 1;
-        let keeper = self.keeper(at);
+    pub fn damage(&self, world: &mut World, at: usize, is_emptied: bool) {
+        world.damages_left -= 1;
+        let keeper = world.keeper(at);
         keeper.log = keeper.log.opening();
         if is_emptied {
             keeper.standing = standing_at(at, keeper.log);
         }
-        self.start(at);
-        let keeper = self.keeper(at);
+        self.start(world, at);
+        let keeper = world.keeper(at);
         keeper.waking.note_loss(&mut keeper.standing);
     }
 
     /// Nothing is left beside its key either, so it knows of no loss.
-    pub fn reinstall(&mut self, at: usize) {
-        self.damages_left -= 1;
-        let keeper = self.keeper(at);
+    pub fn reinstall(&self, world: &mut World, at: usize) {
+        world.damages_left -= 1;
+        let keeper = world.keeper(at);
         keeper.log = keeper.log.opening();
         keeper.standing = standing_at(at, keeper.log);
-        self.start(at);
+        self.start(world, at);
     }
 
     /// Each start draws a lower random number than the last, which is the unlucky order. None draws 0:
     /// the keeper's first process did, and uses it again when it sets a branch aside.
-    fn start(&mut self, keeper: usize) {
-        let random = 1 + u64::from(self.restarts_left + self.rollbacks_left + self.damages_left);
-        let is_released = |part: &Log| self.released().any(|it| it.holds(*part));
-        let released = self.keepers[keeper].log.prefixes().find(is_released);
-        let keeper = self.keeper(keeper);
+    /// For a keeper's past the other order is unlucky, since a higher start hides one that it forgot.
+    fn start(&self, world: &mut World, keeper: usize) {
+        let left = u64::from(world.restarts_left + world.rollbacks_left + world.damages_left);
+        let random = if self.settles { 100 - left } else { 1 + left };
+        let is_released = |part: &Log| world.released().any(|it| it.holds(*part));
+        let released = world.keepers[keeper].log.prefixes().find(is_released);
+        let keeper = world.keeper(keeper);
         keeper.released_before = released.unwrap_or(Log::EMPTY);
+        let stored = keeper.standing.starts.clone();
         keeper.waking = Waking::start(&mut keeper.standing, random);
+        if self.settles {
+            keeper.past.restart(&stored, &keeper.standing);
+            keeper.past.note_loaded(keeper.log.checkpoint());
+        }
     }
 
+    pub fn note_pasts(&self, world: &mut World) {
+        for at in (0..world.keepers.len()).filter(|_| self.settles) {
+            let keeper = world.keeper(at);
+            keeper.past.note(&keeper.standing, keeper.waking.counts());
+        }
+    }
+
+    /// The keeper asks all the others for their past.
+    pub fn settle(&self, world: &mut World, at: usize) -> Option<()> {
+        let (log, up) = (world.keepers[at].log, world.keepers.len() - self.down);
+        let replies = world.keepers[..up].iter();
+        let replies = Vec::from_iter(replies.map(|it| (it.answer(), it.past.clone())));
+        let keepers = self.in_force(world, log);
+        let point = settled(log.identity(), &keepers, &replies, |it| {
+            log.has_root(it.root)
+        })?;
+        let (keeper, point) = (world.keeper(at), Log::with_root(point.root));
+        (point.holds(keeper.released_before)).then(|| keeper.released_before = point)
+    }
+}
+
+impl World {
     fn successor_for(&self, keeper: usize) -> Option<Log> {
         self.published()
             .find(|it| it.epoch() > self.keepers[keeper].standing.epoch)
@@ -139,10 +175,17 @@ impl Scenario {
         if goes_on && world.successor_for(keeper).is_some() {
             steps.push(Step::Follow { keeper });
         }
+        let has_rival = world
+            .keepers
+            .iter()
+            .any(|other| !it.log.agrees_with(other.log));
+        if self.settles && has_rival && !it.waking.counts() {
+            steps.push(Step::Settle { keeper });
+        }
+        let may_hear_of_one =
+            self.runs.contains(&Run::Withdrawal) || self.mistake == Some(Mistake::FalseWithdrawal);
         for other in up.filter(|other| *other != keeper) {
-            if !it.waking.counts()
-                || it.standing.fenced() == Fenced::ByOperators
-                    && self.runs.contains(&Run::Withdrawal)
+            if !it.waking.counts() || it.standing.fenced() == Fenced::ByOperators && may_hear_of_one
             {
                 steps.push(Step::Greet {
                     keeper,
@@ -172,9 +215,15 @@ impl Scenario {
         if world.restarts_left > 0 {
             steps.push(Step::Restart { keeper });
         }
+        let is_copied = self.settles && keeper == self.victims[0];
+        if is_copied && world.rollbacks_left > 0 && world.image.is_none() {
+            steps.push(Step::Copy { keeper });
+        }
         if world.rollbacks_left > 0 && world.may_roll_back(keeper) {
             let fenced = it.standing.ending.as_ref().map(|_| Image::BeforeTheRecord);
             let images = it.log.prefixes().map(Image::Unfenced).chain(fenced);
+            let images =
+                images.chain((is_copied && world.image.is_some()).then_some(Image::Copied));
             steps.extend(
                 images
                     .chain([Image::Nothing])
@@ -199,8 +248,9 @@ impl Scenario {
     pub fn greet(&self, world: &mut World, at: usize, other: usize, fetches: bool) {
         let start = world.keepers[at].standing.start();
         world.keeper(other).standing.greet(id(at), start);
+        let ending = self.ending_shown_by(world, other);
         let other = world.keepers[other].clone();
-        let (answer, ending) = (other.answer(), other.standing.ending.as_ref());
+        let (answer, ending) = (other.answer(), ending.as_ref());
 
         let Keeper {
             standing,
@@ -235,6 +285,18 @@ impl Scenario {
         {
             (keeper.is_restored, keeper.released_before) = (false, Log::EMPTY);
         }
+    }
+
+    /// A keeper's fence, as another takes it. Operators have signed each true withdrawal.
+    fn ending_shown_by(&self, world: &World, at: usize) -> Option<Ending<Log, By>> {
+        let mut standing = world.keepers[at].standing.clone();
+        let signed = standing.ending.as_ref()?.withdrawal_after(None);
+        if self.mistake == Some(Mistake::FalseWithdrawal) && self.victims.contains(&at) {
+            let _not_if_it_is_outbid = standing.withdraw(ballot(0));
+        }
+        let mut ending = standing.ending?;
+        ending.doubt_withdrawal(signed);
+        Some(ending)
     }
 
     /// The keeper asks all who holds the first entry in which `other` differs from it.

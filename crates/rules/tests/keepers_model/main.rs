@@ -9,6 +9,7 @@ mod keeper;
 mod leader;
 mod log;
 mod recovery;
+mod rival_blocks;
 mod scenario;
 mod unattended;
 mod unattended_searches;

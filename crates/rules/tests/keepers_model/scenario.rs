@@ -33,6 +33,8 @@ pub enum Mistake {
     LosslessWithoutKeepers,
     /// A keeper records a successor whose log it lacks.
     RecordingWithoutTheLog,
+    /// A victim tells the others that the first run is withdrawn.
+    FalseWithdrawal,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -86,6 +88,9 @@ pub struct Scenario {
     pub fetches_fail: bool,
     /// How often a keeper may give up a branch.
     pub set_asides: u8,
+    /// Whether keepers store their past, and settle rival blocks by it. The first victim's machine may then
+    /// be copied at any moment, and be put back by any later rollback.
+    pub settles: bool,
     pub goal: fn(&World) -> bool,
     pub left_out: Option<Safeguard>,
     pub mistake: Option<Mistake>,
@@ -119,6 +124,7 @@ impl Scenario {
             is_founding: false,
             fetches_fail: false,
             set_asides: 0,
+            settles: false,
             goal: |_| false,
             left_out: None,
             mistake: None,
@@ -219,6 +225,12 @@ pub enum Step {
         keeper: usize,
         other: usize,
     },
+    Settle {
+        keeper: usize,
+    },
+    Copy {
+        keeper: usize,
+    },
 }
 
 impl Model for Scenario {
@@ -241,7 +253,7 @@ impl Model for Scenario {
             true => founder(at),
             false => awake(at),
         };
-        vec![World {
+        let mut world = World {
             keepers: (0..count).map(|at| Arc::new(keeper(at))).collect(),
             alike: (0..count).take_while(is_in_all).count(),
             victims: self.victims,
@@ -250,6 +262,7 @@ impl Model for Scenario {
             leaders: [Log::GENESIS, Log::GENESIS, Log::EMPTY].map(leader),
             runs: std::array::from_fn(|_| Attempt::Fencing),
             words: Default::default(),
+            image: None,
             restarts_left: self.restarts,
             rollbacks_left: self.rollbacks,
             damages_left: self.damaged.len() as u8,
@@ -257,7 +270,9 @@ impl Model for Scenario {
             has_read_stale: false,
             losses: Default::default(),
             was_fenced_rightly: None,
-        }]
+        };
+        self.note_pasts(&mut world);
+        vec![world]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
@@ -303,17 +318,20 @@ impl Model for Scenario {
             Step::Report { keeper } => world.report(keeper, true)?,
             Step::Lapse => world.let_reports_lapse(),
             Step::Follow { keeper } => self.follow(world, keeper)?,
-            Step::Restart { keeper } => world.restart(keeper),
-            Step::RollBack { keeper, to } => world.roll_back(keeper, to),
-            Step::Reinstall { keeper } => world.reinstall(keeper),
-            Step::Damage { keeper, is_emptied } => world.damage(keeper, is_emptied),
+            Step::Restart { keeper } => self.restart(world, keeper),
+            Step::RollBack { keeper, to } => self.roll_back(world, keeper, to),
+            Step::Reinstall { keeper } => self.reinstall(world, keeper),
+            Step::Damage { keeper, is_emptied } => self.damage(world, keeper, is_emptied),
             Step::Greet {
                 keeper,
                 other,
                 fetches,
             } => self.greet(world, keeper, other, fetches),
             Step::SetAside { keeper, other } => self.set_aside(world, keeper, other)?,
+            Step::Settle { keeper } => self.settle(world, keeper)?,
+            Step::Copy { keeper } => world.image = Some(world.keepers[keeper].clone()),
         }
+        self.note_pasts(world);
         Some(after)
     }
 

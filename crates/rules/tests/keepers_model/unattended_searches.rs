@@ -8,7 +8,7 @@ use crate::log::{BRANCH, PAYMENT};
 use crate::scenario::Run::{Automatic, First, Withdrawal};
 use crate::scenario::*;
 use crate::world::{Attempt, Keeper, LEADERS, World};
-use crate::{check, has_paid, recovery, rivals, successor_has_paid, two_runs_published};
+use crate::{check, has_paid, recovery, rivals, successor_has_paid, two_runs_published, with};
 
 fn has_published(world: &World, run: usize) -> bool {
     matches!(world.runs[run], Attempt::Published(_))
@@ -111,6 +111,20 @@ fn a_late_withdrawal_ends_no_later_suspension() {
 fn operators_withdraw_beside_a_rollback_and_any_node_finishes() {
     let needed = [(WithdrawalsSpread, CAN_BE_FINISHED)];
     check(&dying(&[First, Withdrawal, Automatic]), &needed);
+}
+
+#[test]
+fn no_node_outbids_the_operators_though_a_keeper_says_that_they_have_withdrawn() {
+    let scenario = Scenario {
+        runs: &[First, Automatic],
+        victims: &[0, 1],
+        restarts: 1,
+        rollbacks: 0,
+        goal: |world| has_published(world, 0),
+        ..rivals(3)
+    };
+    let needed = [(WithdrawalsAreSigned, OPERATORS_OUTRANK)];
+    check(&with(Mistake::FalseWithdrawal, &scenario), &needed);
 }
 
 /// Replicas that a roll call reopens go on as the leader does, or from older disks as its clone.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use foldhash::quality::FixedState;
 use kedge_rules::fence::Fence;
-use kedge_rules::keepers::{Answer, Authority, Choice, Standing, Waking};
+use kedge_rules::keepers::{Answer, Authority, Choice, Past, Standing, Waking};
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
 use kedge_trust::Seqno;
@@ -38,8 +38,10 @@ pub struct Keeper {
     /// A recorded successor is its log, up to its opening.
     pub standing: Standing<Log, By>,
     pub waking: Waking,
+    /// Empty, unless the scenario `settles`.
+    pub past: Past,
     pub log: Log,
-    /// As much of its log as was released when it started, until it counts.
+    /// As much of its log as was released when it started, or is settled, until it counts.
     pub released_before: Log,
     /// It was rolled back or emptied, and has not woken since. No rule sees this.
     pub is_restored: bool,
@@ -123,6 +125,8 @@ pub struct World {
     pub runs: [Attempt; MOST_RUNS],
     /// The leaders' words, then the runs'.
     pub words: [Words; LEADERS + MOST_RUNS],
+    /// A copy of the first victim's whole machine.
+    pub image: Option<Arc<Keeper>>,
     pub restarts_left: u8,
     pub rollbacks_left: u8,
     pub damages_left: u8,
@@ -180,7 +184,7 @@ impl World {
         };
         let (keeper, mut hasher) = (&self.keepers[at], FixedState::default().build_hasher());
         let standing = &keeper.standing;
-        (at >= self.alike || standing.start().round > 0)
+        (at >= self.alike || standing.start().round > 0 || keeper.past != Past::default())
             .then_some(at)
             .hash(&mut hasher);
         self.fate(at).hash(&mut hasher);
@@ -194,6 +198,7 @@ impl World {
         (
             keeper.log,
             keeper.released_before,
+            &keeper.past,
             keeper.waking.counts(),
             keeper.waking.woke_late(),
             keeper.is_restored,
@@ -237,6 +242,8 @@ impl Hash for World {
                 Attempt::Published(successor) => (2, successor).hash(hasher),
             }
         }
+        let image = self.image.as_ref();
+        (image.map(|it| (&it.standing, &it.past, it.log))).hash(hasher);
         let left = (
             self.restarts_left,
             self.rollbacks_left,

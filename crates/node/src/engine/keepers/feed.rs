@@ -222,9 +222,8 @@ impl Feed<'_> {
     fn news_of_release(&mut self) -> Option<Bytes> {
         let seqno = self.core.applied.borrow().seqno;
         let signer = self.core.signer()?;
-        let is_known = |(told, when): (Seqno, Instant)| {
-            told >= seqno && when.elapsed() < RELEASE_INTERVAL
-        };
+        let is_known =
+            |(told, when): (Seqno, Instant)| told >= seqno && when.elapsed() < RELEASE_INTERVAL;
         let is_news = seqno > Seqno(0) && !self.told_released.is_some_and(is_known);
         (is_news && seqno <= self.sent?.seqno).then_some(())?;
         let released: Checkpoint = self.core.ledger.checkpoint_at(seqno)?;

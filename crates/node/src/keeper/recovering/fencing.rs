@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kedge_books::Proposal;
 use kedge_protocol::Refusal;
-use kedge_protocol::steps::{Authority, KeeperFence, KeeperReport, KeeperWithdraw};
+use kedge_protocol::steps::{Authority, KeeperFence, KeeperReport};
 use kedge_rules::keepers::unattended::{Fenced, Reported, authorise, may_outbid};
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, Fingerprint, Signed, Silence};
@@ -67,38 +67,7 @@ impl Keeper {
         Ok(report)
     }
 
-    /// It takes the approvals that a fence does. Otherwise one operator undoes the others' fence, and a
-    /// spare in his hands gets the next key.
-    pub(super) async fn withdraw(
-        &self,
-        runner: Runner,
-        identity: Fingerprint,
-        KeeperWithdraw { ballot, approval }: KeeperWithdraw,
-    ) -> Result<bool, Refusal> {
-        let operator = match runner {
-            Runner::Operator(key) => key,
-            Runner::Node(key) => return Err(self.stranger(&key)),
-        };
-        let held = self.until_held(&identity).await?;
-        // The withdrawal's own look may have let the successor open, and so used the approvals up.
-        if self.stance().note.standing.fenced() == Fenced::No {
-            return Ok(false);
-        }
-        self.check_may_fence(&held, operator, approval.as_ref())
-            .await?;
-        let withdrawing = self.change_note(move |note, _| {
-            if note.standing.identity != identity {
-                return Err(Refusal::superseded());
-            }
-            let was_suspended = note.standing.fenced() == Fenced::ByOperators;
-            note.standing.withdraw(ballot).map_err(refusal_of)?;
-            note.is_stopped &= !was_suspended;
-            Ok(was_suspended)
-        });
-        withdrawing.await?
-    }
-
-    async fn check_may_fence(
+    pub(super) async fn check_may_fence(
         &self,
         held: &Held,
         operator: Fingerprint,

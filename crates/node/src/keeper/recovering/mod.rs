@@ -12,6 +12,7 @@ mod fencing;
 mod judging;
 mod recording;
 mod reporting;
+mod withdrawing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use std::time::Duration;
 
 use kedge_protocol::steps::{
     AskVacancy, CheckSealed, Deliver, Enlist, KeeperFence, KeeperLook, KeeperPrepare, KeeperRecord,
-    KeeperWithdraw, SealedHistory, Vitals, Watch,
+    KeeperWithdraw, SealedHistory, SignedWithdraw, Vitals, Watch,
 };
 use kedge_protocol::{RecoveryStep, Refusal, Reply, Request};
 use kedge_rules::keepers::NotFenced;
@@ -138,7 +139,9 @@ impl Keeper {
         // A keeper that has been away may have missed the caller's revocation, and no fence is lifted.
         if matches!(
             step,
-            RecoveryStep::KeeperFence(_) | RecoveryStep::KeeperWithdraw(_)
+            RecoveryStep::KeeperFence(_)
+                | RecoveryStep::KeeperWithdraw(_)
+                | RecoveryStep::SignedWithdraw(_)
         ) {
             self.until_sure(|_| None::<()>).await?;
         }
@@ -216,7 +219,11 @@ impl Keeper {
                 KeeperRecord::reply(self.record(runner, identity, step).await)
             }
             RecoveryStep::KeeperWithdraw(step) => {
-                KeeperWithdraw::reply(self.withdraw(runner, identity, step).await)
+                KeeperWithdraw::reply(self.withdraw(runner, identity, (step, None)).await)
+            }
+            RecoveryStep::SignedWithdraw(SignedWithdraw { step, signature }) => {
+                let withdrawing = self.withdraw(runner, identity, (step, Some(signature)));
+                SignedWithdraw::reply(withdrawing.await)
             }
             RecoveryStep::Deliver(Deliver(lineage)) => {
                 Deliver::reply(self.take_succession(lineage).await)

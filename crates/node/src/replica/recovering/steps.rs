@@ -149,6 +149,7 @@ impl Replica {
             | RecoveryStep::KeeperFence(_)
             | RecoveryStep::KeeperPrepare(_)
             | RecoveryStep::KeeperWithdraw(_)
+            | RecoveryStep::SignedWithdraw(_)
             | RecoveryStep::KeeperRecord(_) => done(Err(Refusal::new(
                 Code::BadRequest,
                 "this node is no keeper",

@@ -343,3 +343,18 @@ fn every_keeper_is_replaced_in_turn_and_the_new_ones_alone_reopen_the_service() 
         world.audit();
     });
 }
+
+#[test]
+fn a_keeper_that_restarts_between_two_heartbeats_commits_the_last_block() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = World::new(seed, Shape::of(1));
+        world.until_acknowledged(10);
+        world.come_to_rest();
+        world.pass_a_moment();
+        let commit = |world: &World| world.keepers[0].status().map(|it| it.commit);
+        let last = commit(&world);
+        world.keepers[0].kill();
+        world.keepers[0].start();
+        world.expect("it commits all again", |world| commit(world) == last);
+    });
+}

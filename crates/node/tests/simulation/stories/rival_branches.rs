@@ -100,3 +100,33 @@ fn a_branch_that_no_release_tells_apart_is_recovered_once_a_loss_is_accepted() {
         });
     });
 }
+
+#[test]
+fn keepers_that_restart_before_any_release_wake_on_the_branch_that_three_held() {
+    for_seeds(0..6, |seed| {
+        let mut world = with_a_dead_branch(kept(seed, 5, 0));
+        let anchor = world.operator.plan().anchor;
+        world.expect("the replicas reopen", |world| {
+            world.machines.iter().all(|it| it.is_open_under(&anchor))
+        });
+        world.block(&world.keeper_keys(2..5), &world.keys(&[0, 1, 2]));
+        world.banks.resume();
+        world.run_for(SECOND / 2);
+        world.wipe_all();
+        // All restart, or only one of the three, and perhaps again before they meet the other two.
+        let restarting = if seed % 2 == 0 { 0..5 } else { 2..3 };
+        for _ in 0..=seed % 3 {
+            for keeper in &mut world.keepers[restarting.clone()] {
+                keeper.lose_power();
+                keeper.start();
+            }
+            world.run_for(SECOND);
+        }
+        world.net.heal();
+        world.expect("all count", |world| {
+            (0..5).all(|it| world.keeper_counts(it))
+        });
+        world.recover_and_pay();
+        world.audit();
+    });
+}

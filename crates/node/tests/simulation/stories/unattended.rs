@@ -1,16 +1,20 @@
 //! A service with `recover_after` reopens with nobody acting, and only when it must. Nobody hands any
 //! node a certificate.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use kedge_api::service::Role;
 use kedge_books::Change;
+use kedge_protocol::keeper::Standing;
 use kedge_recovery::{Milestone, withdraw};
+use kedge_store::{read_note, write_note};
+use kedge_trust::{Checkpoint, Fingerprint, Lineage};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::runner::for_seeds;
-use crate::world::{Machine, OPERATOR, SECOND, Shape, TICK, World};
+use crate::world::{Machine, OPERATOR, SECOND, Shape, TICK, World, operator_key};
 
 const SEEDS: Range<u64> = 0..2;
 /// Longer than any excuse that replicas can make.
@@ -320,6 +324,55 @@ fn an_operators_fence_suspends_automatic_runs_until_it_is_finished_or_withdrawn(
         }
         world.end_with(1);
     });
+}
+
+#[test]
+fn keepers_take_a_withdrawal_from_each_other_only_if_an_operator_signed_it() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = unattended(seed, 3);
+        let plan = world.operator.plan();
+        world.operator.begin(plan, Some(Milestone::Choose));
+        world.expect("the command dies", |it| !it.operator.is_busy());
+        world.run_for(SECOND);
+        world.forge_a_withdrawal_on(0);
+        world.keepers[1].lose_power();
+        world.keepers[..2].iter_mut().for_each(Machine::start);
+        world.run_for(LONG * SECOND);
+        assert_eq!(world.successors(), 0);
+
+        // The nodes need the two that the operator does not reach.
+        world.block(&[OPERATOR], &world.keeper_keys(3..5));
+        world.block(&world.keys(&[0, 1, 2, 3, 4, 5]), &world.keeper_keys(0..2));
+        let (mut plan, network) = (world.operator.plan(), world.net.port(OPERATOR));
+        plan.own_key = Some(operator_key().into());
+        world.command(withdraw(plan, network)).unwrap();
+        world.expect("a node finishes it", |it| it.successors() == 1);
+        world.net.heal();
+        world.end_with(1);
+    });
+}
+
+impl World {
+    /// Stops that keeper, and makes its note say that operators have withdrawn.
+    fn forge_a_withdrawal_on(&mut self, place: usize) {
+        type Certificate = Option<(Fingerprint, Vec<u8>)>;
+        type Identities = BTreeSet<Fingerprint>;
+        type Rest = (
+            Identities,
+            Option<Lineage>,
+            Certificate,
+            bool,
+            Identities,
+            u64,
+            Option<Checkpoint>,
+        );
+        self.keepers[place].lose_power();
+        let disk = &self.keepers[place].disk;
+        let (mut standing, rest): (Standing, Rest) = read_note(disk, "keeper").unwrap().unwrap();
+        let fence = standing.ending.as_ref().unwrap().fence.ballot;
+        standing.withdraw(fence).unwrap();
+        write_note(disk, "keeper", &(standing, rest)).unwrap();
+    }
 }
 
 #[test]

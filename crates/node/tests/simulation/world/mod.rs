@@ -35,7 +35,7 @@ use rand::{Rng, SeedableRng};
 pub use machine::Machine;
 pub use network::Net;
 pub use node::Node;
-pub use operator::{Ending, Operator, Run, kind};
+pub use operator::{Ending, Operator, Run, kind, operator_key};
 pub use policy::{approved, approvers, plan_of, signed};
 pub use process::{Outcome, Process, Task};
 
@@ -47,7 +47,11 @@ pub const TICK: Duration = Duration::from_millis(2);
 pub const SECOND: Duration = Duration::from_secs(1);
 /// How long the service may take over anything that it must do by itself.
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(40);
-pub const OPERATOR: Fingerprint = Fingerprint([0xAA; 32]);
+/// That of [`operator_key`].
+pub const OPERATOR: Fingerprint = Fingerprint([
+    118, 254, 148, 133, 214, 172, 73, 111, 134, 80, 236, 252, 43, 60, 54, 62, 76, 250, 92, 10, 248,
+    61, 245, 1, 41, 109, 197, 49, 113, 111, 0, 142,
+]);
 
 /// The time of day at which a world begins, in milliseconds.
 pub const BEGINNING: u64 = 1_800_000_000_000;

@@ -7,7 +7,7 @@ use kedge_books::Member;
 use kedge_protocol::Refusal;
 use kedge_recovery::{self as recovery, Choices, Kind, Milestone, Plan, Publication, Refused};
 use kedge_restore::Report;
-use kedge_trust::{Anchor, Code, Fingerprint};
+use kedge_trust::{Anchor, Code, Fingerprint, OwnKey};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -36,6 +36,10 @@ pub struct Operator {
     commands: Vec<Command>,
     /// Whether a command may have fenced an identity that no command has replaced since.
     is_unfinished: bool,
+}
+
+pub fn operator_key() -> OwnKey {
+    OwnKey::from_seed([50; 32])
 }
 
 pub fn kind(is_last_resort: bool) -> Kind {

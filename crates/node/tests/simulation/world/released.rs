@@ -6,11 +6,14 @@ use std::path::Path;
 use kedge_books::Member;
 use kedge_node::host::Vault;
 use kedge_store::{FileSource, LEDGER, LocalDisk, PIECES, SNAPSHOTS, write_atomic};
-use kedge_trust::{Anchor, ServiceKey};
+use kedge_trust::{Anchor, Fingerprint, ServiceKey};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::{Shape, World};
+
+/// The key that this ledger lists.
+const OPERATOR: Fingerprint = Fingerprint([0xAA; 32]);
 
 impl World {
     /// No replica is running yet, and only the last resort can open them. The banks remember all that
@@ -25,7 +28,9 @@ impl World {
         let mut random = StdRng::seed_from_u64(seed);
         super::simulate_blocking_work(rand::Rng::random(&mut random), shape.disk_time);
         let mut world = Self::assemble(random, shape, members, anchor);
-        for machine in &world.machines {
+        world.operator.key = OPERATOR;
+        for machine in &mut world.machines {
+            machine.operator = OPERATOR;
             let old = LocalDisk::new(folder.join(&machine.member.name));
             for within in ["", LEDGER, SNAPSHOTS, PIECES] {
                 for (name, length) in old.list(within).unwrap() {

@@ -5,7 +5,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Progress, Side, crash};
-use crate::world::{SECOND, World};
+use crate::world::{SECOND, World, operator_key};
 
 const MILESTONES: [Milestone; 7] = {
     use Milestone::*;
@@ -105,7 +105,8 @@ impl World {
     /// The operator repeats it until it succeeds, unless the nodes have gone on without him.
     fn withdraw(&mut self, plan: &Plan) {
         for _ in 0..5 {
-            let (again, network) = (self.again(plan), self.net.port(self.operator.key));
+            let (mut again, network) = (self.again(plan), self.net.port(self.operator.key));
+            again.own_key = Some(operator_key().into());
             let withdrawal = self.command(withdraw(again, network));
             tracing::info!("{:?}: {withdrawal:?}", self.now);
             if withdrawal.is_ok() || self.fenced_keepers() == 0 {
