@@ -11,7 +11,7 @@ use kedge_trust::{Code, Fingerprint};
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::world::{OPERATOR, Outcome, SECOND, Shape, WAIT_TIMEOUT, World};
+use crate::world::{OPERATOR, Outcome, SECOND, Shape, TICK, WAIT_TIMEOUT, World};
 
 const NEXT: Fingerprint = Fingerprint([0xAB; 32]);
 
@@ -97,6 +97,9 @@ fn a_seat_that_missed_a_rotation_takes_the_new_certificate_after_the_others() {
         world.start_on_hold(1, NEXT);
         world.run_for(SECOND);
 
+        // Or else its certificate could arrive in the tick in which the record is final.
+        let late = world.keys(&[2]);
+        world.net.set_apart(&[NEXT], &late, 3 * TICK);
         let (mut plan, old) = (world.operator.plan(), world.anchor());
         world.have_approved(&mut plan).unwrap();
         let run = world.operator.begin(plan, None);
