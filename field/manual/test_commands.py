@@ -27,7 +27,7 @@ HOSTING, AUDITING, HTTP = "docs/hosting-a-keeper.md", "docs/auditing.md", "docs/
 OPERATORS = [HOSTING, SETUP, APPROVALS, RUNNING, AUDITING, DISASTER, LAST_RESORT, RECONCILING]
 BANKS = [PAYING, FILES, READING, HOLDS, ISO, HTTP, FOLLOWING]
 # They need no service but their own.
-ALONE = ["README.md", "docs/maintainer/local.md"]
+ALONE = ["README.md", "docs/maintainer/local.md", "docs/business-day.md"]
 MACHINES = "Add, replace or remove machines"
 
 

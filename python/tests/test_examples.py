@@ -27,6 +27,13 @@ EXAMPLES = {
         ],
         {"north": -700, "south": -200, "east": 500, "west": 400},
     ),
+    "business_day": (
+        [
+            *("opening: 5000", "paid: 2200", "received: 300", "closing: 3100"),
+            *("with bank01: paid 1000, received 0", "with bank03: paid 1200, received 300"),
+        ],
+        {"issue": -6000, "north": 3100, "south": 2900},
+    ),
     "refund": (
         ["first return: settled", "second return: already_returned"],
         {"cleo": -20, "shop": 20},
@@ -45,10 +52,10 @@ def cluster(program, tmp_path):
 
 
 @pytest.mark.parametrize("name", sorted({it.stem for it in ROOT.glob("examples/*.py")} - {"local"}))
-def test_an_example(cluster, name):
+def test_an_example(program, cluster, name):
     printed, balances = EXAMPLES[name]
     command = [sys.executable, ROOT / f"examples/{name}.py", cluster.home]
-    environment = os.environ | {"PYTHONPATH": str(ROOT / "python")}
+    environment = os.environ | {"PYTHONPATH": str(ROOT / "python"), "KEDGE": str(program)}
     output = subprocess.check_output(command, env=environment, text=True, timeout=2 * LONG)
     assert output.splitlines() == printed
     with cluster.client("operator") as operator:

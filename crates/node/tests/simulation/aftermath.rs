@@ -135,6 +135,7 @@ impl World {
             balances = self.banks.record.check(&ledger);
             self.banks.dealers.check(&ledger);
             self.banks.pen.check(&ledger);
+            self.check_closings(place, &ledger);
         }
         self.check_receipts(&replicas);
         // A replica applies what others have committed, and may not have written it yet.
@@ -179,7 +180,7 @@ impl World {
         serde_json::from_slice(&self.ask(places, Query::State(StateQuery::Directory))).unwrap()
     }
 
-    fn ask(&mut self, places: &[usize], query: Query) -> bytes::Bytes {
+    pub fn ask(&mut self, places: &[usize], query: Query) -> bytes::Bytes {
         let answer = self.insist(places.iter().copied(), |replica| {
             let query = query.clone();
             async move { replica.query(Principal::Operator, query).await }

@@ -7,6 +7,7 @@ mod banks;
 mod books;
 mod chaos;
 mod clerks;
+mod closings;
 mod dealers;
 mod record;
 mod runner;

@@ -6,6 +6,7 @@ mod branches;
 mod changing_keepers;
 mod clocks;
 mod corruption;
+mod days;
 mod disasters;
 mod every_write;
 mod failing_seats;
