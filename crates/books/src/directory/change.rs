@@ -236,7 +236,7 @@ impl Change {
     }
 
     /// The first format that can record it.
-    pub(crate) fn format(&self) -> Format {
+    pub fn format(&self) -> Format {
         match self {
             Self::AddAuditor { .. } | Self::AcknowledgeLoss { .. } => Format::V2,
             Self::Roster(_) | Self::Succession(_) => Format::V2,
