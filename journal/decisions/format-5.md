@@ -94,12 +94,9 @@ required. Both changes need approvals, and are about the new subject 12.
 | --- | --- | --- |
 | 38 | `require_signatures` | 0 for all, which clears the exceptions; 1 for operators; or 2 and a bank (`string`) |
 | 39 | `allow_unsigned` | a bank (`string`) |
-| 40 | `day_ends` | the minute of the local day, from 1 to 1,440 (`varint`); the zone's name, and its rule as a POSIX `TZ` (`string`). It needs approvals, and holds from the next date |
-| 41 | `postpone_day` | the date, and the new end (`varint`). It is later than the end so far, and at most a day after the scheduled one |
-| 42 | `close_day` | the date (`varint`). It needs approvals, and the date before must have reached its scheduled end |
-| 43 | `archive` | its URL (`string`). It needs approvals. Section 10 of the directory has it, with this leaf's seqno (`varint`) |
+| 43 | `archive` | its URL (`string`). It needs approvals. Section 11 of the directory has it, with this leaf's seqno (`varint`) |
 
-Changes 40 to 42 are about subject 13, and 43 about 14.
+Change 43 is about subject 15.
 
 **Orders for things with no id.** Section 9 of the directory lists the last 256 orders that left an `intent`: each one's version (`varint`) and hash. An order's `previous` must be one of those, or null while there is none.
 That entry's version takes the place of today's precondition: the order is refused if anything that it could undo has a later one. So it works once, and never after a later order for the same thing. An intruder can name no
@@ -131,33 +128,7 @@ A keeper stores the newest in its pledge, which it syncs anyway, and shows it in
 
 ## 6. The business day
 
-A date is a count of days from 1970. It is scheduled to end at the first instant at which the zone's clock reads its minute on that date, or later: by default 1,440 in `UTC0`. So 18:00 ends the date that the calendar shows. Every day is a business day.
-
-A block that is dated at or after the end, or that follows `close_day`, must be the *closing*, which has a block to itself. The next date is the first later one whose scheduled end is still ahead. So an outage gives one closing, and dates between have none.
-A payment belongs to the date on which it settles. One within a bank counts in no total.
-
-| kind | body |
-| --- | --- |
-| 16, `position` | the date and its first seqno (`varint`); the closing's last seqno (`varint`); `bank` and `currency` (`short`); `opening` (`i128`); `paid`, `received` and `held` (`u128`); the number of this part and of all parts (`u8`); and to the end, in order of name, each other bank with a total (`short`), paid to it and received from it (`u128`), at most 256 to a leaf |
-| 17, `day_closed` | the date, its first seqno, the next date, and that one's scheduled end (`varint`) |
-
-A closing has a position for each bank and currency with an account, in order of both, and then kind 17, which is the day's last seqno. `closing` is `opening` less `paid` plus `received`. `held` is what the bank's accounts have on hold as payers.
-Each position stands alone, so a bank reads only its own, and an ordinary receipt proves it.
-
-The block after an upgrade is a closing of date 0, with no totals. Its `opening`s come from the one scan of the balances. A ledger that begins in format 5 has that closing in its first dated block.
-
-| piece | content |
-| --- | --- |
-| 9, the day | the date, its first seqno, its scheduled end, its end, and the scheduled end before (`varint`); then the rule, as in `day_ends` |
-| 10, bank | for each of its currencies, in order: the currency (`short`), `opening` (`i128`), and a count (`varint`) of pairs of another bank's number (`u16`) and what was paid to it (`u128`) |
-
-What a bank received is in the others' pieces, and `held` follows from the open holds. So a payment adds to one number.
-
-| where | totals travel as |
-| --- | --- |
-| a delta | a section with the number 2³² − 2, before that of the holds: piece 9 (`long`), then each changed bank's number (`u16`) and whole piece (`long`) |
-| slices | the parts 2³³ − 2,048 + bank, and 2³³ − 1,024 for piece 9 |
-| a tally | sums by payer's bank, payee's bank and currency since its last closing, which leaves name without any state. That closing's positions give the openings |
+It has [a page of its own](business-day.md). It takes kinds 16 and 17, changes 40 to 42, subjects 13 and 14, the directory's section 10, piece 9 and list 8.
 
 ## Options
 

@@ -23,7 +23,7 @@ An import had the same shape and two faults: its keepers counted before they hel
 
 The plan was an opening of three blocks: the endorsement, the upgrade, and the keepers. Two released rules forbid it. An upgrade closes its
 segment, since a segment has one format, and a block of term 0 never closes one. And the third block would need an approval of its own, unless
-the first lowered `operators_needed` to 1. The bridge needs no new rule, and 0.5.0's `audit` accepts the result. It costs two more restores
+the first lowered `operators_needed` to 1. The bridge needs no new rule. It ends in format 5, so it also serves an import of format 4 whose file has that format's settings. It costs two more restores
 and a second recorded loss, once in a ledger's life.
 
 A keeper's `HasHistory` could not serve for the wait. It was true as soon as no other keeper had more, which is at once when all are new.
