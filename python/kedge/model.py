@@ -163,7 +163,7 @@ class Filter(TypedDict, total=False):
     until: datetime | None
     reference: str
     id: str
-    kinds: Literal["payments", "settled", "holds", "all"]
+    kinds: Literal["payments", "settled", "holds", "changes", "all"]
 
 
 @dataclass(frozen=True)

@@ -73,8 +73,8 @@ pub use payment::{Group, Payment, PaymentName, PaymentRef};
 pub use payment_id::PaymentId;
 pub use precondition::{Precondition, Present, Trial, TurnedBack};
 pub use record::{
-    BankId, HoldParties, IdRunRoot, Mention, Parties, RecordedAccountChange, changes_bank,
-    hold_parties, mention, parties, readers, revokes_mirror,
+    BankId, HoldParties, IdRunRoot, Mention, Parties, RecordedAccountChange, approvers,
+    changes_bank, hold_parties, is_change, mention, parties, readers, revokes_mirror,
 };
 pub use request::{AccountChanges, NewAccounts, Reply, Request};
 pub use shadow::Shadow;

@@ -7,6 +7,8 @@ mod mention;
 mod parts;
 mod payments;
 
+use std::collections::BTreeSet;
+
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Fingerprint, Format, Hash, LedgerId, PublicKey, Time};
 use serde::{Deserialize, Serialize};
@@ -236,6 +238,27 @@ pub fn changes_bank(leaf: &[u8], bank: &str) -> bool {
         _ => Ok(false),
     };
     open(leaf).and_then(concerns) == Ok(true)
+}
+
+/// Whether a leaf changes the directory, or an account's limits.
+pub fn is_change(leaf: &[u8]) -> bool {
+    match open(leaf) {
+        Ok((Kind::Change, body)) => {
+            ChangeRecord::read(body).is_ok_and(|it| it.change != Change::TimePassed)
+        }
+        other => matches!(other, Ok((Kind::AccountChange, _))),
+    }
+}
+
+/// The keys that have signed the approval in a leaf, if it has one.
+pub fn approvers(leaf: &[u8]) -> Option<BTreeSet<Fingerprint>> {
+    let (Kind::Change, body) = open(leaf).ok()? else {
+        return None;
+    };
+    match ChangeRecord::read(body).ok()?.change {
+        Change::Approved(approval) => Some(approval.signers()),
+        _ => None,
+    }
 }
 
 /// Whether a leaf revokes a mirror.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_trust::{Evidence, Seqno};
+use kedge_trust::{Evidence, Format, Seqno};
 
 use crate::cache::GROUP;
 
@@ -53,6 +53,10 @@ impl Shadow {
         );
         if let Some(directory) = &effects.directory {
             state.directory = directory.clone();
+            changed.note_directory();
+        }
+        // A limit that is changed and changed back leaves no other trace in a delta.
+        if effects.format >= Format::V5 && !effects.limits.is_empty() {
             changed.note_directory();
         }
         let mut opened = Reader::new(&effects.opened);

@@ -248,6 +248,8 @@ pub enum Code {
     PaymentRejected,
     /// Some rows did nothing, for the `reason` given. The others are done.
     AccountRejected,
+    /// The account can spend less than `--low`. Fund it.
+    FundsLow,
     /// The answer was not Kedge's. Check the URL.
     BadReply,
     /// Anything else. Follow the message.

@@ -53,6 +53,8 @@ pub enum Kinds {
     Settled,
     /// Holds and their endings, confirmations included.
     Holds,
+    /// Changes to keys, nodes, settings and accounts' limits. A bank gets those to its own.
+    Changes,
 }
 
 impl PageParameters {

@@ -224,6 +224,14 @@ pub struct Recovery {
     /// When it opened. Null if it never did, in format 1, or while that part of the ledger is out of reach.
     #[schema(value_type = Option<String>, format = DateTime, required)]
     pub time: Option<Time>,
+    /// Not for a bank: the fingerprints of the keys that approved it. Empty if it needed no approvals, and
+    /// absent while that part of the ledger is out of reach.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub approved_by: Option<Vec<Fingerprint>>,
+    /// Whether the service began it by itself.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unattended: bool,
     /// For a bank, and only at a loss: whether it has acknowledged it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub acknowledged: Option<bool>,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_books::{
     BankId, Directory, Limit, Origin, Principal, Signer, Transaction, View, changes_bank,
-    closes_for, hold_parties, parties, readers,
+    closes_for, hold_parties, is_change, parties, readers,
 };
 use kedge_history::{AccountIndex, Authors, History, Past, Present, Subject};
 use kedge_ids::Ids;
@@ -233,7 +233,8 @@ impl Ledger {
             .map_or(self.committed.directory.banks(), |own| own);
         let subject = reference
             .map(|text| Subject::Reference(text, banks))
-            .or(account);
+            .or(account)
+            .or((filter.kinds == Some(Kinds::Changes)).then_some(Subject::Changes));
         let usual = if reader.is_none() && subject.is_none() {
             Kinds::All
         } else {
@@ -254,6 +255,7 @@ impl Ledger {
             Kinds::All => {
                 reader.is_none_or(|bank| paid(leaf).is_some() || changes_bank(leaf, bank))
             }
+            Kinds::Changes => is_change(leaf) && reader.is_none_or(|bank| changes_bank(leaf, bank)),
             Kinds::Holds => {
                 hold_parties(leaf).is_some_and(|to| reader.is_none_or(|bank| to.include(bank)))
             }
@@ -377,7 +379,18 @@ impl Ledger {
             let time = self.history.opened_at(claims.last);
             is_whole &= time.is_ok();
             let concerned = bank.filter(|_| claims.lost_after().is_some());
+            let is_read = bank.is_none() && time.is_ok();
+            let approvers = is_read.then(|| self.history.approvers(claims.last).ok());
+            let mut successions = self
+                .committed
+                .directory
+                .lineage()
+                .keeper_successions()
+                .iter();
             Recovery {
+                approved_by: approvers.flatten().map(Vec::from_iter),
+                unattended: successions
+                    .any(|it| it.statement.automatic && it.statement.link == *link),
                 epoch: claims.epoch,
                 fingerprint: link.signer().fingerprint(),
                 last: claims.last,

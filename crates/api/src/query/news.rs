@@ -139,7 +139,7 @@ impl Interest {
             },
             own_key: subject.zip(bank).map(own),
             // A cancellation is news as a change is.
-            has_changes: is_by_id || page.filter.kinds == Some(Kinds::All),
+            has_changes: is_by_id || matches!(page.filter.kinds, Some(Kinds::All | Kinds::Changes)),
             from: match page.start {
                 Start::From(from) => from,
                 Start::Cursor(cursor) => cursor.next,

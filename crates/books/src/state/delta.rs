@@ -137,6 +137,11 @@ impl Delta {
         self.seqno
     }
 
+    /// False only if its segment changes neither the directory nor any account's limits.
+    pub fn may_have_changes(&self) -> bool {
+        self.format < Format::V5 || !self.directory.is_empty()
+    }
+
     /// The balance that it gives the account of that number, if that changed.
     pub fn balance(&self, account: usize) -> Option<i64> {
         let (chunk, wanted) = AccountNumber::new(account).place();

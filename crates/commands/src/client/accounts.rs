@@ -1,14 +1,16 @@
 //! Opening, changing and reading accounts.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
+use futures::{StreamExt, TryStreamExt, stream};
 use kedge_books::Change;
 use kedge_client::wire::{
     Account, AccountChangeResult, AccountParameters, AccountResult, AccountsParameters, MAX_ITEMS,
     MAX_PAGE, Results, parse_time,
 };
-use kedge_client::{AccountChange, Error, NewAccount};
+use kedge_client::{AccountChange, Client, Error, NewAccount};
 use kedge_trust::{Code, Seqno, Time};
 use serde::Serialize;
 
@@ -190,33 +192,87 @@ fn print_results<R: Serialize>(
     out.print_failing(&Results { results }, text, error)
 }
 
+/// How often `balance --wait` looks.
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// Past balances that are asked for at once.
+const READS_AT_ONCE: usize = 4;
+
 #[derive(clap::Args)]
-pub struct Balance {
-    /// The account's id
-    id: String,
+struct When {
     /// As it stood just after this transaction
     #[arg(long, value_name = "SEQNO")]
     as_of: Option<u64>,
     /// As it stood at this time, or at the start of this day in UTC
     #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "as_of")]
     at: Option<Time>,
+}
+
+impl When {
+    fn parameters(&self) -> AccountParameters {
+        let (as_of, at) = (self.as_of.map(Seqno), self.at);
+        AccountParameters { as_of, at }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Balance {
+    /// The account's id
+    id: String,
+    #[command(flatten)]
+    when: When,
+    /// Fail if it can spend less than this: its balance and credit limit, less what it has on hold
+    #[arg(long, value_name = "AMOUNT", value_parser = minor_units, conflicts_with_all = ["as_of", "at"])]
+    low: Option<u64>,
+    /// Watch the account until that is so
+    #[arg(long, requires = "low")]
+    wait: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
 impl Balance {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
-        let when = AccountParameters {
-            as_of: self.as_of.map(Seqno),
-            at: self.at,
-        };
-        let account = self
-            .connection
-            .client()?
-            .account_then(&self.id, &when)
-            .await?;
-        out.print(&account, table([&account]))
+        let (client, when) = (self.connection.client()?, self.when.parameters());
+        loop {
+            let account = client.account_then(&self.id, &when).await?;
+            let text = table([&account]);
+            match spendable(&account).zip(self.low) {
+                Some((funds, low)) if funds < low.into() => {
+                    let message = format!("{:?} can spend {funds}, which is below {low}", self.id);
+                    let error = Refusal::new(Code::FundsLow, message);
+                    let text = format!("{text}\nerror ({}): {error}", error.code);
+                    return out.print_failing(&account, text, error);
+                }
+                _ if self.wait => tokio::time::sleep(WATCH_INTERVAL).await,
+                _ => return out.print(&account, text),
+            }
+        }
     }
+}
+
+/// `None` for the past, of which the holds are not known.
+fn spendable(account: &Account) -> Option<i128> {
+    let funds = i128::from(account.balance) + i128::from(account.credit_limit);
+    Some((funds - i128::from(account.held?)).max(0) * i128::from(!account.frozen))
+}
+
+/// Those of `accounts` that were open `when`, as they stood.
+async fn in_the_past(
+    client: &Client,
+    accounts: &[Account],
+    when: &AccountParameters,
+) -> Result<Vec<Account>, Error> {
+    let read = async |account: &Account| match client.account_then(&account.id, when).await {
+        Err(error) if error.code() == Code::NotFound => Ok(None),
+        found => found.map(Some),
+    };
+    let reads = stream::iter(accounts).map(read).buffered(READS_AT_ONCE);
+    Ok(reads
+        .try_collect::<Vec<_>>()
+        .await?
+        .into_iter()
+        .flatten()
+        .collect())
 }
 
 #[derive(clap::Args)]
@@ -228,6 +284,8 @@ pub struct Accounts {
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(1..=MAX_PAGE as i64))]
     limit: u16,
     #[command(flatten)]
+    when: When,
+    #[command(flatten)]
     connection: Connection,
 }
 
@@ -237,7 +295,11 @@ impl Accounts {
             after: self.after,
             limit: Some(self.limit.into()),
         };
-        let list = self.connection.client()?.accounts(&parameters).await?;
+        let (client, when) = (self.connection.client()?, self.when.parameters());
+        let mut list = client.accounts(&parameters).await?;
+        if when != AccountParameters::default() {
+            list.accounts = in_the_past(&client, &list.accounts, &when).await?;
+        }
         let more = (list.next.as_ref()).map(|next| format!("\nGo on with --after {next:?}."));
         out.print(&list, table(&list.accounts) + &more.unwrap_or_default())
     }
@@ -253,6 +315,7 @@ fn table<'a>(accounts: impl IntoIterator<Item = &'a Account>) -> String {
         "credit limit",
         "as of",
         "frozen",
+        "can spend",
     ];
     let row = |account: &Account| {
         [
@@ -264,6 +327,9 @@ fn table<'a>(accounts: impl IntoIterator<Item = &'a Account>) -> String {
             word(account.credit_limit),
             word(account.as_of),
             if account.frozen { "yes" } else { "no" }.into(),
+            spendable(account)
+                .map(|it| it.to_string())
+                .unwrap_or_default(),
         ]
     };
     layout(header, accounts.into_iter().map(row))

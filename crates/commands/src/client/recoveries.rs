@@ -28,12 +28,21 @@ impl Recoveries {
                 word(recovery.time),
                 word(shared_through(recovery)),
                 word(recovery.fingerprint),
-                in_words(recovery) + acknowledged,
+                in_words(recovery) + acknowledged + &who(recovery),
             ]
         };
         let header = ["epoch", "time", "last kept", "identity", "completeness"];
         let text = layout(header, recoveries.iter().map(row));
         out.print(&wire::Recoveries { recoveries }, text)
+    }
+}
+
+fn who(recovery: &Recovery) -> String {
+    let keys = Vec::from_iter(recovery.approved_by.iter().flatten().map(word));
+    match recovery.unattended {
+        true => "; unattended".into(),
+        false if keys.is_empty() => String::new(),
+        false => format!("; approved by {}", keys.join(", ")),
     }
 }
 

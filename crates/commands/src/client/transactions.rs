@@ -43,8 +43,8 @@ pub struct Transactions {
     /// Only those before this one
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<Time>,
-    /// With `all`, a bank also sees the changes to its keys and accounts
-    #[arg(long, value_parser = ["payments", "settled", "holds", "all"])]
+    /// `changes` are those to keys, nodes, settings and limits. With `all`, a bank also sees its own
+    #[arg(long, value_parser = ["payments", "settled", "holds", "changes", "all"])]
     kinds: Option<String>,
     /// If there is none yet, wait this long for one
     #[arg(long, value_name = "SECONDS")]
@@ -68,6 +68,7 @@ impl Transactions {
             kinds: self.kinds.map(|kinds| match kinds.as_str() {
                 "all" => Kinds::All,
                 "settled" => Kinds::Settled,
+                "changes" => Kinds::Changes,
                 "holds" => Kinds::Holds,
                 _ => Kinds::Payments,
             }),
@@ -91,7 +92,22 @@ impl Transactions {
         let more = page
             .next
             .map(|_| format!("\nGo on with --cursor {}", page.cursor));
-        out.print(&page, table(&page.transactions) + &more.unwrap_or_default())
+        let table = match which.kinds {
+            Some(Kinds::Changes) => fields(
+                [
+                    "seqno",
+                    "time",
+                    "by",
+                    "id",
+                    "credit_limit",
+                    "frozen",
+                    "change",
+                ],
+                &page.transactions,
+            ),
+            _ => table(&page.transactions),
+        };
+        out.print(&page, table + &more.unwrap_or_default())
     }
 }
 

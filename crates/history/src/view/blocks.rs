@@ -1,8 +1,10 @@
 //! Old blocks, for a mirror that follows on from before the replica started.
 
-use kedge_books::Block;
+use std::collections::BTreeSet;
+
+use kedge_books::{Block, approvers};
 use kedge_store::{Entry, Index};
-use kedge_trust::{Seqno, Time};
+use kedge_trust::{Fingerprint, Seqno, Time};
 
 use super::History;
 use crate::Error;
@@ -28,6 +30,14 @@ impl History {
         let entries = self.entries_from(last.next(), OPENING_BYTES)?;
         let mut led = entries.iter().filter(|it| it.id.term.0 > 0);
         Ok(led.find_map(|entry| entry.block()?.stamp?.time.known()))
+    }
+
+    /// The keys that approved the recovery after `last`.
+    pub fn approvers(&self, last: Seqno) -> Result<BTreeSet<Fingerprint>, Error> {
+        let blocks = self.blocks_from(last.next(), OPENING_BYTES)?;
+        let opening = blocks.iter().find(|block| block.first == last.next());
+        let records = opening.into_iter().flat_map(Block::records);
+        Ok(records.filter_map(approvers).flatten().collect())
     }
 
     /// The entries from about the block that holds `seqno` on.

@@ -28,6 +28,15 @@ struct Effect {
     limits: Option<(Limit, Limit)>,
 }
 
+/// What a delta can show that its segment lacks.
+#[derive(Clone, Copy)]
+pub(super) enum Sign {
+    /// Of money, in the account of that number.
+    Movement(usize),
+    /// To the directory, or to any account's limits.
+    Change,
+}
+
 impl History {
     /// `segment` holds `as_of`. `None` if the slices cannot say: in format 1, just after the upgrade
     /// from it, or where one is damaged.
@@ -77,17 +86,22 @@ impl History {
         Ok(Some(Past::Open { balance, limit }))
     }
 
-    /// Passes over the first few segments of `seqnos` whose deltas show that no money of the account
-    /// moved there. Gives how many, and the next one's part of `seqnos`, which is empty if that has
+    /// Passes over the first few segments of `seqnos` whose deltas show that nothing `sought` happened
+    /// there. Gives how many, and the next one's part of `seqnos`, which is empty if that has
     /// yet to be asked. What cannot be read is never passed over.
     pub(super) fn first_to_move(
         &self,
-        number: usize,
+        sought: Sign,
         seqnos: RangeInclusive<Seqno>,
     ) -> (u64, RangeInclusive<Seqno>) {
         let ((first, last), reader, top) = (seqnos.into_inner(), self.reader(), self.sealed_top());
-        let is_still = |wanted: &Wanted| {
-            (self.trace_in(wanted, number)).is_some_and(|trace| trace.balance.is_none())
+        let is_still = |wanted: &Wanted| match sought {
+            Sign::Movement(number) => {
+                (self.trace_in(wanted, number)).is_some_and(|trace| trace.balance.is_none())
+            }
+            Sign::Change => self
+                .delta_of(wanted)
+                .is_some_and(|it| !it.may_have_changes()),
         };
         let Ok(nearest) = reader.segment(&top, first) else {
             return (0, first..=last);
@@ -124,11 +138,15 @@ impl History {
         if let Some(trace) = self.files.traces.lock().get(&key) {
             return Some(*trace);
         }
-        let delta = (self.reader()).delta(&wanted.segment, wanted.evidence.as_ref()?);
-        give_way();
-        let trace = delta.ok()?.trace(number).ok()?;
+        let trace = self.delta_of(wanted)?.trace(number).ok()?;
         self.files.traces.lock().put(key, trace);
         Some(trace)
+    }
+
+    fn delta_of(&self, wanted: &Wanted) -> Option<kedge_books::Delta> {
+        let delta = (self.reader()).delta(&wanted.segment, wanted.evidence.as_ref()?);
+        give_way();
+        delta.ok()
     }
 
     fn at_end_of(&self, segment: &ProvenSegment, origin: Origin) -> Option<Past> {

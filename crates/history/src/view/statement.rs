@@ -3,11 +3,12 @@
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use kedge_books::{Mention, mention};
+use kedge_books::{Mention, is_change, mention};
 use kedge_reader::{Window, prefetch};
 use kedge_trust::{Seqno, leaf};
 
 use super::page::Room;
+use super::slices::Sign;
 use super::{History, Page};
 use crate::index::{Search, Topic};
 use crate::{AccountIndex, Error, Sought};
@@ -35,6 +36,8 @@ pub enum Subject<'a> {
     /// Among the payments that any of those banks may read.
     Reference(&'a str, &'a [String]),
     Sent(&'a Sought),
+    /// Those to the directory and to accounts' limits. Only deltas can find them.
+    Changes,
 }
 
 impl Subject<'_> {
@@ -55,6 +58,7 @@ impl Subject<'_> {
                 reference == text.as_bytes()
             }
             (Self::Sent(sought), _) => sought.is_in(leaf),
+            (Self::Changes, _) => is_change(leaf),
             _ => false,
         }
     }
@@ -165,8 +169,8 @@ impl History {
 pub(super) struct Finder<'a> {
     history: &'a History,
     search: Option<Search<'a>>,
-    /// The number of the account whose movements are sought.
-    moved: Option<usize>,
+    /// What deltas can show of the subject.
+    sign: Option<Sign>,
     /// Up to here the deltas have been asked.
     asked: Seqno,
     work: u64,
@@ -181,23 +185,25 @@ impl<'a> Finder<'a> {
         from: Seqno,
         time: Option<Duration>,
     ) -> Self {
-        let search = subject.map(|(index, subject)| {
+        let search = subject.and_then(|(index, subject)| {
             let wanted = match subject {
                 Subject::Account(id) => index.account(id, &[Topic::Payments, Topic::Terms]),
                 Subject::Movements(id, _) => index.account(id, &[Topic::Payments]),
                 Subject::Reference(text, banks) => index.reference(text, banks),
                 Subject::Sent(sought) => index.sought(sought),
+                Subject::Changes => return None,
             };
-            Search::new(index, history, wanted, from)
+            Some(Search::new(index, history, wanted, from))
         });
-        let moved = match subject {
-            Some((_, Subject::Movements(_, number))) => Some(number),
+        let sign = match subject {
+            Some((_, Subject::Movements(_, number))) => Some(Sign::Movement(number)),
+            Some((_, Subject::Changes)) => Some(Sign::Change),
             _ => None,
         };
         Self {
             history,
             search,
-            moved,
+            sign,
             asked: Seqno(0),
             work: 0,
             deadline: time.map(|time| Instant::now() + time),
@@ -219,12 +225,12 @@ impl<'a> Finder<'a> {
     /// Moves `next` on, and gives the stretch that it passed if that must be read.
     fn take(&mut self, next: &mut Seqno, mut last: Seqno) -> Option<RangeInclusive<Seqno>> {
         let sealed = *next..=last.min(self.history.sealed_top().seqno());
-        if let Some((number, search)) = self.moved.zip(self.search.as_mut())
+        if let Some(sign) = self.sign
             && !sealed.is_empty()
             && *next > self.asked
-            && !search.covers(sealed.clone())
+            && !(self.search.as_mut()).is_some_and(|it| it.covers(sealed.clone()))
         {
-            let (passed, suspect) = self.history.first_to_move(number, sealed);
+            let (passed, suspect) = self.history.first_to_move(sign, sealed);
             self.work += (1 + passed) * DELTA_WORK;
             (*next, self.asked) = suspect.into_inner();
             if *next > self.asked {

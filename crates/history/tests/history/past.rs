@@ -157,3 +157,24 @@ fn with_no_index_movements_are_sought_only_where_a_delta_has_the_account() {
         }
     }
 }
+
+#[test]
+fn changes_are_sought_only_where_a_delta_may_have_one() {
+    let disk = CHANGING.disk(|_| true);
+    let history = CHANGING.history(&disk, None);
+    let index = AccountIndex::new([1; 32], Shape::default());
+    let (mut found, mut next) = (Vec::new(), Some(Seqno(1)));
+    while let Some(from) = next {
+        let (seqnos, subject) = (from..=history.seqno(), Some((&index, Subject::Changes)));
+        let page = history
+            .search(seqnos, (5, false), subject, |_| true)
+            .unwrap();
+        found.extend(page.leaves);
+        next = page.next;
+    }
+    let due = (CHANGING.leaves.iter()).filter(|leaf| kedge_books::is_change(leaf));
+    assert!(found.len() > 15 && found.iter().eq(due));
+    let size: usize = CHANGING.files.iter().map(|(_, bytes)| bytes.len()).sum();
+    let read = disk.take_bytes_read() as usize;
+    assert!(read < size * 3 / 4, "{read} of {size} bytes");
+}

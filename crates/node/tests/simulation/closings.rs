@@ -18,19 +18,32 @@ impl World {
         for [one, next] in ends.array_windows() {
             assert_eq!((one.next, one.last.next()), (next.date, next.first));
         }
-        for DayClosed { date, first, last, next } in ends {
+        for DayClosed {
+            date,
+            first,
+            last,
+            next,
+        } in ends
+        {
             let (own, rest) = ledger.split_at(last.0 as usize);
             let rule = own.iter().rev().find_map(|it| match &it.detail {
-                Detail::Change { change: Change::DayEnds(rule), .. } => Some(rule.clone()),
+                Detail::Change {
+                    change: Change::DayEnds(rule),
+                    ..
+                } => Some(rule.clone()),
                 _ => None,
             });
             let rule = rule.unwrap_or_default();
             let (end, after) = (rule.end_of(date), rest[0].time.unwrap());
-            assert!(own[own.len() - 1].time < Some(end) && end <= after, "{date}");
+            assert!(
+                own[own.len() - 1].time < Some(end) && end <= after,
+                "{date}"
+            );
             assert_eq!(next, rule.date_at(after));
             let closing = self.ask(&[place], Query::History(HistoryQuery::Closing(date)));
             let closing: ClosedDay = serde_json::from_slice(&closing).unwrap();
-            let said = (closing.positions.into_iter()).map(|it| (it.bank, [it.opening, it.closing, it.held.cast_signed()]));
+            let said = (closing.positions.into_iter())
+                .map(|it| (it.bank, [it.opening, it.closing, it.held.cast_signed()]));
             let (before, now) = (sums(&own[..first.index() as usize]), sums(own));
             let opening = |bank: &String| before.get(bank).map_or(0, |it| it.0);
             let due = (now.iter()).map(|(bank, it)| (bank.clone(), [opening(bank), it.0, it.1]));
