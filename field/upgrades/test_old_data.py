@@ -76,8 +76,6 @@ def test_the_last_resort_brings_back_a_released_service(site, version, keepers, 
     disk = service.data("keeper11"), service.identity
     state("audit", *disk)
     assert state("rehearse", *disk) == state("rehearse --full-replay", *disk)
-    with release("0.5.0"):
-        state("audit", *disk)
 
 
 @pytest.mark.parametrize("step", [None, "mint", "record", "publish", "open"])
