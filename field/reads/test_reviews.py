@@ -1,4 +1,4 @@
-"""What an auditor and a treasurer ask: who changed what, who approved, and whether funds are low."""
+"""Who changed what, who approved a recovery, and whether funds are low."""
 
 from concurrent.futures import ThreadPoolExecutor
 
