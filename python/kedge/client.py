@@ -322,7 +322,7 @@ class Client(ById):
         deadline = began + self._patience + hold
         in_doubt, is_repeated, stay = False, False, 0.0
         precondition = "new" if data is not None and path in CONDITIONAL else None
-        order, previous, has_learnt_signer = None, None, False
+        order, previous, has_changed_signer = None, None, False
         while node := route.connect(began, deadline):
             sent_at, signer = time.monotonic(), node.signer
             headers = {"Kedge-Authorship": "true"} if path.endswith("/receipt") else {}
@@ -350,8 +350,8 @@ class Client(ById):
                     if was_asking or time.monotonic() < deadline:
                         continue
                     raise _given_up(_refusal(response), in_doubt)
-                if response.status == 403 and node.signer != signer and not has_learnt_signer:
-                    has_learnt_signer = True
+                if response.status == 403 and node.signer != signer and not has_changed_signer:
+                    has_changed_signer = signer is not None
                     continue
                 if response.is_definite:
                     refusal = _refusal(response)

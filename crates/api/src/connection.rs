@@ -206,6 +206,9 @@ impl Connection {
         if (head.headers.get(AUTHORSHIP_HEADER)).is_some_and(|value| value == "true") {
             request.extensions_mut().insert(WantsAuthorship);
         }
+        if head.headers.contains_key(kedge_wire::SIGNER_HEADER) {
+            request.extensions_mut().insert(routes::WantsSigner);
+        }
         if let Some(order) = order_in(&head.headers) {
             request.extensions_mut().insert(order);
         }

@@ -27,9 +27,13 @@ use super::{Api, body, controls, days, health, ids, metrics, pages, reads, searc
 const PAYMENTS: &str = "/v1/payments";
 const PAYMENT: &str = "/v1/payments/{id}";
 
+/// Marks a request with [`SIGNER_HEADER`].
+#[derive(Clone)]
+pub(super) struct WantsSigner;
+
 /// Takes a request to its handler, and tells a caller who asks, or is refused, how it must sign.
 pub(super) async fn route(api: &Arc<Api>, router: &Router, request: Request) -> Response {
-    let asks = request.headers().contains_key(SIGNER_HEADER);
+    let asks = request.extensions().get::<WantsSigner>().is_some();
     let key = request.extensions().get::<ProvenKey>().and_then(|it| it.0);
     let mut response = handle(api, router, request).await;
     let key = key.filter(|_| asks || response.status() == StatusCode::FORBIDDEN);

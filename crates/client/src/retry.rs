@@ -106,7 +106,7 @@ impl Client {
         let (started, writes) = (Instant::now(), is_write(body.as_ref()));
         let needs_replica = writes || !self.trusts_mirrors;
         let (mut in_doubt, mut pauses) = (false, Pauses::default());
-        let mut has_learnt_signer = false;
+        let mut has_changed_signer = false;
         let mut request = Request {
             path,
             body,
@@ -138,7 +138,7 @@ impl Client {
                     let outcome = self.attempt(node, &on, &request, limit).await;
                     if matches!(outcome, Err(Failure::Answered { status: 403, .. }))
                         && asked.is_some_and(|_| on.signer() != signer)
-                        && !std::mem::replace(&mut has_learnt_signer, true)
+                        && (signer.is_none() || !std::mem::replace(&mut has_changed_signer, true))
                     {
                         continue;
                     }
