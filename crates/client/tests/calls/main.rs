@@ -5,6 +5,7 @@ mod advice;
 mod checkpoints;
 mod decisions;
 mod identity;
+mod orders;
 mod preconditions;
 mod retired;
 mod retries;

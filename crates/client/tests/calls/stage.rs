@@ -18,7 +18,7 @@ use kedge_peer::Stream;
 use kedge_peer::tls::NodeKey;
 use kedge_protocol::Refusal;
 use kedge_trust::{
-    Admission, Checkpoint, Epoch, Fingerprint, LedgerId, Lineage, Seqno, ServiceKey,
+    Admission, Checkpoint, Epoch, Fingerprint, LedgerId, Lineage, Order, Scope, Seqno, ServiceKey,
     generate_credentials,
 };
 use parking_lot::Mutex;
@@ -49,6 +49,9 @@ pub struct Script {
     pub refusals: VecDeque<Refusal>,
     /// The sequence numbers of the requests that arrived.
     pub seen: Vec<u64>,
+    /// The scope that it names, and the orders that came with those requests, once they have verified.
+    pub scope: Option<Scope>,
+    pub orders: Vec<Option<Order>>,
     /// What the next changes get, if no refusal is due. After these they are made.
     pub turns_back: VecDeque<TurnedBack>,
     /// What came with the changes that arrived.
@@ -117,6 +120,10 @@ impl Stage {
 
     /// Adds a bank with a new key.
     pub fn bank(&self, name: &str) -> Client {
+        Client::new(self.settings(name)).unwrap()
+    }
+
+    pub fn settings(&self, name: &str) -> Settings {
         let credentials = generate_credentials(name);
         let (certificate, key) = (
             self.file(&format!("{name}.pem")),
@@ -132,11 +139,10 @@ impl Stage {
                 .insert(fingerprint, Principal::Bank(name.into()));
         }
         let urls = self.nodes.iter().map(|node| &node.url);
-        Client::new(Settings {
+        Settings {
             trusts_mirrors: true,
             ..Settings::new(urls, self.file("service.pem"), certificate, key)
-        })
-        .unwrap()
+        }
     }
 
     /// The same client, once it has checked the first node. That syncs its files, which on a busy
@@ -218,6 +224,10 @@ impl Service for Node {
         Ok(self.script.lock().keys.get(key).cloned())
     }
 
+    fn scope(&self) -> Option<Scope> {
+        self.script.lock().scope
+    }
+
     fn has_directory(&self) -> bool {
         true
     }
@@ -235,6 +245,7 @@ impl Service for Node {
         let Submission {
             request,
             precondition,
+            order,
             ..
         } = submission;
         let Request::Payments(batch) = request else {
@@ -246,6 +257,13 @@ impl Service for Node {
             return Ok(Acknowledgement { reply, checkpoint });
         };
         self.script.lock().seen.push(batch.sequence());
+        let order = order.map(|offered| {
+            let (signed, seed) = offered.read().unwrap();
+            let request = Request::Payments(batch.clone());
+            request.signed(signed.clone(), seed).unwrap();
+            signed.order
+        });
+        self.script.lock().orders.push(order);
         self.stall(batch.bank()).await;
         let settled = Reply::Payments {
             time: None,

@@ -208,6 +208,7 @@ impl Receipt {
             let bytes = unless_lost(&client, seqno, client.receipt(seqno).await).await?;
             let receipt = kedge_trust::Receipt::from_bytes(&bytes)?;
             receipt.verify(&client.anchor(), None)?;
+            crate::offline::verify::author_in(&receipt, &client.anchor(), None)?;
             anyhow::ensure!(
                 receipt.seqno() == seqno,
                 "the node sent the receipt of {}",

@@ -5,7 +5,7 @@ mod backup;
 pub mod gauge;
 mod lost;
 mod rehearse;
-mod verify;
+pub(crate) mod verify;
 
 use std::fmt::Write;
 use std::fs::DirEntry;

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use kedge_books::{ClosedDay, Transaction};
+use kedge_books::{ClosedDay, Transaction, item_of};
 use kedge_client::wire::{ProvenDay, from_json};
 use kedge_restore::{Candidate, Loss, verify_receipt};
 use kedge_store::snapshot::SnapshotFile;
@@ -46,10 +46,21 @@ impl Arguments {
         }
         let receipt = Receipt::from_bytes(&bytes).with_context(does_not_verify)?;
         let losses = losses_since(&receipt, &anchor, chain.as_ref());
-        let proven = verify_receipt(&receipt, &anchor, chain).with_context(does_not_verify)?;
-        let transaction = Transaction::decode(proven.bytes())?;
+        let proven =
+            verify_receipt(&receipt, &anchor, chain.clone()).with_context(does_not_verify)?;
+        let sidecar = chain.and_then(Result::ok);
+        let signed_by =
+            author_in(&receipt, &anchor, sidecar.as_ref()).with_context(does_not_verify)?;
+        let transaction = Transaction {
+            signed_by,
+            ..Transaction::decode(proven.bytes())?
+        };
+        let author = match signed_by {
+            Some(key) => format!("Its author signed it, with the key {key}."),
+            None => "The receipt shows no author's signature.".into(),
+        };
         let text = format!(
-            "Verified: transaction {} is committed in ledger {} of identity {}.\n{}",
+            "Verified: transaction {} is committed in ledger {} of identity {}.\n{author}\n{}",
             proven.seqno(),
             proven.ledger(),
             anchor.fingerprint(),
@@ -63,11 +74,27 @@ impl Arguments {
             "seqno": proven.seqno(),
             "epoch": receipt.epoch(),
             "signer": receipt.signer().fingerprint(),
+            "signed_by": signed_by,
             "transaction": transaction,
             "losses": losses,
         });
         out.print(&proved, with_losses(text, &losses))
     }
+}
+
+/// The key that signed the receipt's transaction, if the receipt has its signature.
+pub fn author_in(
+    receipt: &Receipt,
+    anchor: &Anchor,
+    sidecar: Option<&Sidecar>,
+) -> Result<Option<Fingerprint>, Error> {
+    let Some(authorship) = receipt.authorship() else {
+        return Ok(None);
+    };
+    let authored = receipt.verify_author((anchor, sidecar), authorship, item_of)?;
+    let unsigned = |fault| format!("it does not show who signed its transaction: {fault}");
+    let authored = authored.map_err(|fault| Error::ReceiptInvalid(unsigned(fault)))?;
+    Ok(Some(authored.author()))
 }
 
 fn closing(path: &Path, anchor: &Anchor, out: Output) -> anyhow::Result<()> {
