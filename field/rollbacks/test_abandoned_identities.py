@@ -27,7 +27,7 @@ from rigs.operators import (
     settle,
 )
 from rigs.outages import WATCH, lose_disks
-from rigs.service import LONG, THREE, empty, expect, kedge, known_issue, require, within
+from rigs.service import LONG, THREE, empty, expect, kedge, require, within
 
 
 @pytest.mark.parametrize(
@@ -62,17 +62,20 @@ def test_the_way_back_ends_each_identity_that_it_leaves(site, settings, recoveri
     expect_shut(service, *THREE)
 
 
-@known_issue("an identity reads no notice but its own, so one that nothing showed is not ended")
-def test_an_older_office_ends_a_successor_that_it_knows_nothing_of(site):
+@pytest.mark.parametrize(
+    ("settings", "recoveries"), [({}, 1), (APPROVALS, 2)], ids=["one", "approved, descendant"]
+)
+def test_an_older_office_ends_a_successor_that_it_knows_nothing_of(site, settings, recoveries):
     archive, away = site.dir / "archive", site.dir / "away"
-    service = site.service(archive=archive)
+    service = site.service(archive=archive, **settings)
     service.pay(100)
     await_archive(service)
     older, first = copy_office(service, "older"), service.status("replica1")["fingerprint"]
     archive.rename(away)
-    require((done := service.recover()).ok, done)
-    service.pay(1)
-    settle(service)
+    for _ in range(recoveries):
+        require((done := recover(service, settings)).ok, done)
+        service.pay(1)
+        settle(service)
     left = shutil.copy(service.identity, site.dir / "left.pem")
     service.kill()
     service.lose_keepers()
@@ -81,7 +84,7 @@ def test_an_older_office_ends_a_successor_that_it_knows_nothing_of(site):
     put_office_back(service, older)
     service.prepare(*NEW)
     service.start(*NEW)
-    require((done := service.recover_as_advised("--onto", ",".join(NEW))).ok, done)
+    require((done := recover(service, settings, "--onto", ",".join(NEW))).ok, done)
     require(within(LONG, (archive / f"kedge-archive-ended-{first}").exists), "no notice")
     service.kill(*NEW)
     service.identity = left

@@ -19,7 +19,7 @@ certificate. The tests are in `field/rollbacks/test_abandoned_identities.py`.
 
 The last four rows' tests are in `field/keys/test_operators_on_the_way_back.py`.
 
-**What is left.** An identity that the operator's folder does not show, and no disk has recorded, is ended only by `--supersede`. [Its parent's notice cannot end it](../decisions/what-a-notice-cannot-do.md), and `test_an_older_office_ends_a_successor_that_it_knows_nothing_of` is marked as a known issue. A branch is seen
+**What is left.** An identity that nothing shows [heeds its parent's notice](../decisions/what-a-notice-cannot-do.md#the-last-resort-from-an-old-office). A branch is seen
 in the archive only by the runs on the pages that a search lists anyway. A note from release 0.3.0 lists no identities, and is still judged by the minter's certificate.
 If abandoned branches have revoked each other's operators, so that no note has enough left, nothing orders them and the newest by seqno stands.
 

@@ -43,6 +43,48 @@ impl Served {
     }
 }
 
+/// An identity that the archive has yet to show, so that a last resort could not have named it.
+pub struct Line<'a> {
+    pub identity: Fingerprint,
+    /// Back to the last that the archive showed, each with the threshold at its end.
+    pub ancestors: &'a [(Fingerprint, Threshold)],
+    /// Where the notices led that were in the archive when it opened.
+    pub passed: &'a BTreeSet<Fingerprint>,
+    /// The notices that its recoveries gave it.
+    pub kept: &'a [Served],
+}
+
+impl Line<'_> {
+    /// The identity with which the operators have gone on from one of its ancestors, by the `posted` notices.
+    ///
+    /// The operators leave a successor and go back. Its notice is still in the archive, and must not end the
+    /// identity that they went on with.
+    pub fn rival_in(
+        &self,
+        posted: &[Served],
+        (operators, now): (&BTreeSet<Fingerprint>, &Threshold),
+    ) -> Option<Fingerprint> {
+        let is_own = |it| it == self.identity || self.ancestors.iter().any(|(own, _)| *own == it);
+        let notices = (posted.iter().chain(self.kept)).map(|it| &it.notice.statement);
+        let left = notices
+            .filter(|it| is_own(it.successor))
+            .flat_map(|it| &it.ended);
+        let left = BTreeSet::from_iter(left.chain(self.passed));
+        let ends_an_ancestor = |served: &&Served| {
+            let successor = served.notice.statement.successor;
+            let ends = |(ancestor, then): &(Fingerprint, Threshold)| {
+                let needed = then.needed.max(now.needed);
+                served.ends(ancestor, (operators, &Threshold { needed, ..*then }))
+            };
+            !is_own(successor)
+                && !left.contains(&successor)
+                && !self.kept.contains(served)
+                && self.ancestors.iter().any(ends)
+        };
+        (posted.iter().find(ends_an_ancestor)).map(|it| it.notice.statement.successor)
+    }
+}
+
 /// The threshold by which a replica judges a notice, if it has `noted` one before its last reopenings.
 ///
 /// The lost replicas start a moment before the archive's mount does. Their reopening moves the version
@@ -104,6 +146,44 @@ mod tests {
         assert!(!ends(&renamed, 1));
         renamed.notice.statement.ended.insert(OWN);
         assert!(!ends(&renamed, 1));
+    }
+
+    #[test]
+    fn an_unseen_identity_heeds_its_parents_notice_unless_its_operators_have_left_that_branch() {
+        const RIVAL: Fingerprint = Fingerprint([3; 32]);
+        let rival_in = |posted: &[Served], passed: &[Fingerprint], kept: &[Served], needed| {
+            let line = Line {
+                identity: OWN,
+                ancestors: &[(OTHER, Threshold::default())],
+                passed: &passed.iter().copied().collect(),
+                kept,
+            };
+            let now = Threshold {
+                needed,
+                ..Threshold::default()
+            };
+            line.rival_in(posted, (&[key(1).fingerprint()].into(), &now))
+        };
+        let own = |ended: &[Fingerprint]| {
+            let (ended, successor) = (ended.iter().copied().collect(), OWN);
+            let notice = Signed::by(&key(1), Notice { ended, successor });
+            Served {
+                notice,
+                approval: None,
+            }
+        };
+        let rivals = [served(1, OTHER, None)];
+        assert_eq!(rival_in(&rivals, &[], &[], 1), Some(RIVAL));
+        assert_eq!(rival_in(&rivals, &[], &[own(&[OTHER])], 1), Some(RIVAL));
+        assert_eq!(rival_in(&rivals, &[RIVAL], &[], 1), None);
+        assert_eq!(rival_in(&rivals, &[], &rivals, 1), None);
+        assert_eq!(rival_in(&rivals, &[], &[], 2), None);
+        assert_eq!(rival_in(&[served(9, OTHER, None)], &[], &[], 1), None);
+        assert_eq!(rival_in(&[own(&[OTHER])], &[], &[], 1), None);
+        assert_eq!(
+            rival_in(&[rivals[0].clone(), own(&[OTHER, RIVAL])], &[], &[], 1),
+            None
+        );
     }
 
     #[test]

@@ -26,6 +26,8 @@ pub enum Safeguard {
     WitnessesAreHeeded,
     /// An operator's notice in the archive ends an identity.
     NoticesAreHeeded,
+    /// So does an ancestor's, until the archive has shown the identity.
+    UnseenIdentitiesHeedAncestors,
     /// No roll call goes ahead without what the notes beside the replicas' keys tell of.
     ProgressIsMarked,
     /// A recovery fences the identities that it passes over.

@@ -57,6 +57,8 @@ pub(crate) struct Host {
     pub pledged: Pledged,
     /// Held while the archive is read for a notice.
     pub notice_reader: Arc<tokio::sync::Mutex<()>>,
+    /// The same, for those of the ancestors of an identity that the archive has yet to show.
+    pub ancestors_reader: Arc<tokio::sync::Mutex<()>>,
     /// Since when it has shown none for this identity, at this version of the directory.
     pub no_notice: Mutex<Option<(Fingerprint, u64, tokio::time::Instant)>>,
     pub far_reads: Arc<FarReads>,
@@ -95,6 +97,7 @@ impl Host {
             pledged: Pledged::read(setup.vault.clone(), |it| marks.voters(it).is_some())?,
             marks,
             notice_reader: Arc::default(),
+            ancestors_reader: Arc::default(),
             no_notice: Mutex::default(),
             far_reads: Arc::default(),
             addresses,

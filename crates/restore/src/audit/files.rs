@@ -50,6 +50,7 @@ const NOTES: &[&str] = &[
     "time-floor",
     "uncompared",
     "unseated",
+    "unseen",
     "verified",
 ];
 /// What the name of a recovery's notice in the archive begins with.

@@ -344,7 +344,9 @@ impl Attempt {
         job: &SupervisorJob,
     ) -> Result<Option<Signature>, Refusal> {
         let (host, minted) = (replica.host.clone(), step.minted);
-        self.restored.as_ref().ok_or_else(|| interrupted(&host))?;
+        let restored = self.restored.as_ref().ok_or_else(|| interrupted(&host))?;
+        let threshold = restored.finished.executor.state().directory().threshold();
+        let parent = (restored.log.0.fingerprint(), threshold);
         let successor = minted.opening.head.key.fingerprint();
         fetch_key(replica, &successor, step.minter, job).await?;
         let draft = OptionFuture::from(self.drafting.take()).await;
@@ -353,15 +355,19 @@ impl Attempt {
         others.retain(|other| seated.iter().all(|member| member.key != other.key));
         let disk = host.setup.disk.clone();
         let noting = offload(move || unseated::remember(&*disk, others));
+        let own = host.clone();
+        let unseen =
+            offload(move || crate::replica::restarting::unseen::note(&own, successor, parent));
         let installing = self.with_restored(&replica.host, step.ballot, move |restored| {
             let RestoredLog { finished, log, .. } = restored;
             finished.draft = draft.and_then(Result::ok).flatten();
             let (chain, signature) = minting::install(&host, finished, log, &minted)?;
             Ok(((minted.opening, chain), signature))
         });
-        let (installed, noted) = join(installing, noting).await;
+        let (installed, (noted, unseen)) = join(installing, join(noting, unseen)).await;
         let (installed, signature) = installed?;
         noted?;
+        unseen?;
         grant_key(replica, &installed.0);
         replica.installed.lock().insert(successor);
         self.installed = Some(installed);

@@ -161,9 +161,10 @@ impl Replica {
             }
             Ok(())
         };
-        match tokio::join!(self.heed_notice(anchor), unlisted) {
-            (Ok(true), Err(why)) => Err(why),
-            (read, _) => read,
+        let ancestors = self.heed_ancestors_after_a_restart(anchor);
+        match tokio::join!(self.heed_notice(anchor), unlisted, ancestors) {
+            (Ok(true), Err(why), ()) => Err(why),
+            (read, ..) => read,
         }
     }
 

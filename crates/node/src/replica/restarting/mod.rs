@@ -14,5 +14,6 @@ pub(super) mod notice;
 pub(super) mod planned_stop;
 pub(super) mod roll;
 mod unkept;
+pub(super) mod unseen;
 pub(super) mod waking;
 pub(super) mod whereabouts;

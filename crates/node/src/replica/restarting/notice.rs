@@ -29,16 +29,16 @@ const VERSION: &str = "notice-version";
 const QUIET_SPELL: Duration = Duration::from_secs(60 * 60);
 const VERSION_INTERVAL: Duration = Duration::from_millis(50);
 /// Anyone who can write to the archive could otherwise have any number of signatures checked.
-const MOST_READ: usize = 64;
-const LOOK_EVERY: Duration = Duration::from_secs(5);
+pub(super) const MOST_READ: usize = 64;
+pub(super) const LOOK_EVERY: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_secs(1);
-const LONGEST_RETRY: Duration = Duration::from_secs(60);
+pub(super) const LONGEST_RETRY: Duration = Duration::from_secs(60);
 
 fn name_in_archive(ended: &Fingerprint) -> String {
     format!("kedge-archive-ended-{ended}")
 }
 
-fn kept(host: &Host) -> kedge_store::Result<Vec<Served>> {
+pub(super) fn kept(host: &Host) -> kedge_store::Result<Vec<Served>> {
     read_note(&*host.setup.disk, KEPT).map(Option::unwrap_or_default)
 }
 
@@ -56,7 +56,12 @@ pub fn keep(host: &Host, given: Vec<Served>) -> kedge_store::Result<()> {
 
 /// Never returns.
 pub async fn run(replica: &Replica, engine: &Engine) {
-    tokio::join!(post(engine), note_version(engine), watch(replica, engine));
+    tokio::join!(
+        post(engine),
+        note_version(engine),
+        watch(replica, engine),
+        super::unseen::watch(replica, engine)
+    );
 }
 
 /// Operators may have taken this replica for dead while it was only cut off.
@@ -165,7 +170,7 @@ async fn note_version(engine: &Engine) {
 }
 
 /// Blocks.
-fn noted_version(host: &Host, identity: Fingerprint) -> Option<Threshold> {
+pub(super) fn noted_version(host: &Host, identity: Fingerprint) -> Option<Threshold> {
     let (under, threshold): (Fingerprint, _) = read_note(&*host.setup.disk, VERSION).ok()??;
     (under == identity).then_some(threshold)
 }
@@ -237,7 +242,7 @@ impl Replica {
 
 /// The notices about `identity`. A place without this ledger's marker may be a bare mount point, and
 /// cannot say that there are none. `None` if such a place has never been this node's archive. Blocks.
-fn read(
+pub(super) fn read(
     host: &Host,
     archive: &Archive,
     (ledger, identity): (LedgerId, Fingerprint),

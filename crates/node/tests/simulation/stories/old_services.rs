@@ -3,6 +3,7 @@
 use kedge_api::service::Role;
 use kedge_books::Change;
 use kedge_rules::safeguards::Safeguard;
+use kedge_store::{Disk, Marker};
 use kedge_trust::OwnKey;
 
 use super::SEEDS;
@@ -149,6 +150,53 @@ fn lost_replicas_that_return_heed_an_operators_notice_and_nobody_elses() {
         }
         Safeguard::NoticesAreHeeded.leave_out();
         with_notice(seed)
+    });
+    assert!(!lead.contains(&false));
+}
+
+/// A recovery is made while the archive is away, and all its machines then lose power. The last resort begins
+/// from the certificate before. Says whether they elect a leader when they return.
+fn return_unseen_after_the_last_resort(seed: u64) -> bool {
+    let shape = Shape {
+        spares: 3,
+        has_archive: true,
+        ..Shape::of(3)
+    };
+    let (mut world, [operator, _]) = (World::new(seed, shape), approvers());
+    let key = operator.fingerprint();
+    world.change(&[0, 1, 2], vec![Change::AddOperator { key }]);
+    world.until_acknowledged(10);
+    world.come_to_rest();
+    world.banks.stop_reading();
+    world.run_for(15 * SECOND);
+    let (first, archive) = (world.anchor(), world.archive.clone().unwrap());
+    archive.rename(Marker::FILE, "unmounted").unwrap();
+    (3..6).for_each(|place| world.machines[place].kill());
+    world.recover(|_| {}).unwrap();
+    world.until_open(0..3);
+    world.run_for(SECOND);
+    (0..3).for_each(|place| world.machines[place].lose_power());
+    world.start(3..6);
+    world.lose_keepers();
+    archive.rename("unmounted", Marker::FILE).unwrap();
+    world.operator.certificate.set(first);
+    let mut plan = world.operator.plan();
+    (plan.replicas, plan.own_key) = (Some(plan.contacts[3..].to_vec()), Some(operator.into()));
+    world.recover_with_loss(plan).unwrap();
+    world.until_open(3..6);
+    world.run_for(SECOND);
+    world.cut_off(&[0, 1, 2], 0..3);
+    world.bring_back_keepers(0..3);
+    world.start(0..3);
+    world.comes_to_lead(&[0, 1, 2])
+}
+
+#[test]
+fn an_identity_that_the_archive_never_showed_heeds_its_parents_notice() {
+    assert!(!for_seeds(0..4, return_unseen_after_the_last_resort).contains(&true));
+    let lead = for_seeds(0..2, |seed| {
+        Safeguard::UnseenIdentitiesHeedAncestors.leave_out();
+        return_unseen_after_the_last_resort(seed)
     });
     assert!(!lead.contains(&false));
 }
