@@ -6,16 +6,17 @@
 
 use std::sync::Arc;
 
-use kedge_reader::place;
-use kedge_store::{Conflict, Dispute, FileSource, Unsealed, block_ends};
+use kedge_reader::{place, read_all};
+use kedge_store::{Conflict, Dispute, FileSource, UNSEALED, Unsealed, UnsealedName, block_ends};
 use kedge_trust::{Anchor, Checkpoint, Code, Seqno};
 
-use super::runs::signed_end_of;
+use super::runs::{FIRST_PAGE, signed_end_of};
 use super::{Fork, Furthest, signed_end};
 use crate::{Sources, Warning, holds};
 
 pub struct Disputed {
     archive: Arc<dyn FileSource>,
+    anchor: Anchor,
     note: Dispute,
     rivals: Vec<Rival>,
 }
@@ -28,19 +29,24 @@ struct Rival {
     end: Checkpoint,
 }
 
+impl Rival {
+    fn read(archive: &dyn FileSource, name: &UnsealedName, anchor: &Anchor) -> Option<Self> {
+        let run = Unsealed::read(archive, name).ok()?;
+        Some(Self {
+            file: place(archive, name),
+            points: block_ends(&run.head, run.entries.iter()),
+            end: signed_end_of(&run.entries, anchor)?,
+        })
+    }
+}
+
 impl Disputed {
     pub fn read(archive: &Arc<dyn FileSource>, anchor: &Anchor) -> Option<Self> {
         let note = Conflict::about(&**archive, &anchor.fingerprint()).ok()??;
-        let rivals = note.runs.iter().filter_map(|name| {
-            let run = Unsealed::read(&**archive, name).ok()?;
-            Some(Rival {
-                file: place(&**archive, name),
-                points: block_ends(&run.head, run.entries.iter()),
-                end: signed_end_of(&run.entries, anchor)?,
-            })
-        });
+        let rivals = (note.runs.iter()).filter_map(|name| Rival::read(&**archive, name, anchor));
         Some(Self {
             rivals: rivals.collect(),
+            anchor: anchor.clone(),
             archive: archive.clone(),
             note,
         })
@@ -49,6 +55,19 @@ impl Disputed {
     /// Corrects what was `found` with the archive. `served` searches only the mirrors and the disks
     /// that served, and `up_to` leaves out the segments that begin after a seqno.
     pub fn judge(
+        &self,
+        found: &mut Furthest,
+        floor: Option<Checkpoint>,
+        served: impl FnOnce() -> Option<Furthest>,
+        up_to: impl FnOnce(Seqno) -> Option<Furthest>,
+    ) {
+        self.take_a_side(found, floor, served, up_to);
+        let fork = self.of_the_noting_side(found);
+        found.warnings.extend(fork.iter().map(Fork::warning));
+        found.forks.extend(fork);
+    }
+
+    fn take_a_side(
         &self,
         found: &mut Furthest,
         floor: Option<Checkpoint>,
@@ -97,12 +116,53 @@ impl Disputed {
                 .forks
                 .iter()
                 .all(|fork| fork.end.seqno < rival.end.seqno);
-        let shared = (rival.points.iter()).rfind(|it| self.holds(found, **it) == Some(true));
-        let inherited = found.tail.head().link.as_ref().map(|it| it.claims().last);
         is_new.then(|| Fork {
             place: rival.file.clone(),
-            after: (shared.map(|it| it.seqno).or(inherited)).unwrap_or_default(),
+            after: (self.last_shared(found, rival)).unwrap_or_else(|| inherited(found)),
             end: rival.end,
+        })
+    }
+
+    fn last_shared(&self, found: &Furthest, rival: &Rival) -> Option<Seqno> {
+        let shared = (rival.points.iter()).rfind(|it| self.holds(found, **it) == Some(true));
+        shared.map(|it| it.seqno)
+    }
+
+    /// The history of the replicas that made the note, if they had left the one that was `found` by then.
+    ///
+    /// A clone takes some payments, and then notes the real service's runs, which lead further. Its own lie far
+    /// beneath those, where no search looks. The loss would be dated long after all that its banks were told.
+    fn of_the_noting_side(&self, found: &Furthest) -> Option<Fork> {
+        let end = self.note.own_end.filter(|_| self.note.is_open)?;
+        let is_known = |it: &Fork| it.after < end.seqno && end.seqno <= it.end.seqno;
+        if end.seqno > found.signed.end.seqno
+            || found.forks.iter().any(is_known)
+            || self.holds(found, end) != Some(false)
+        {
+            return None;
+        }
+        // Names count down, so these are the runs of the segment in which it ended, and of those before.
+        let start = UnsealedName {
+            epoch: found.tail.head().epoch,
+            identity: (&self.anchor.fingerprint()).into(),
+            first: end.seqno.next(),
+            indexes: u64::MAX..u64::MAX,
+        };
+        let names = (self.archive).list_after(UNSEALED, &start.to_string(), FIRST_PAGE);
+        let names = (names.into_iter().flatten()).filter_map(|name| UnsealedName::parse(&name));
+        let parting = |name: &UnsealedName| {
+            let run = Rival::read(&*self.archive, name, &self.anchor)?;
+            let is_rival = self.holds(found, run.end) == Some(false);
+            is_rival.then(|| self.last_shared(found, &run))
+        };
+        let partings = read_all(&Vec::from_iter(names), parting)
+            .into_iter()
+            .flatten();
+        let after = partings.min().flatten().filter(|it| *it < end.seqno);
+        Some(Fork {
+            place: place(&*self.archive, Conflict::FILE),
+            after: after.unwrap_or_else(|| inherited(found)),
+            end,
         })
     }
 
@@ -131,6 +191,12 @@ impl Disputed {
             }),
         }
     }
+}
+
+/// The last seqno that all histories of the identity share.
+fn inherited(found: &Furthest) -> Seqno {
+    let link = found.tail.head().link.as_ref();
+    link.map_or(Seqno(0), |it| it.claims().last)
 }
 
 /// `found` as far as `end`, if a block of its log ends there.
