@@ -6,6 +6,10 @@ The tests do only what the pages ask for in words, such as starting a machine.
 import json
 import re
 import shutil
+import ssl
+from contextlib import closing, suppress
+from functools import partial
+from http.client import HTTPSConnection
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -13,7 +17,18 @@ import pytest
 
 from kedge import Client
 from rigs.manual import ROOT, Reader, blocks, pages, python_in
-from rigs.service import KEEPERS, LONG, SAMPLE, expect, free_port, kedge, require, table, within
+from rigs.service import (
+    ANSWER,
+    KEEPERS,
+    LONG,
+    SAMPLE,
+    expect,
+    free_port,
+    kedge,
+    require,
+    table,
+    within,
+)
 
 SETUP, APPROVALS, RUNNING, DISASTER, CHANGES, ARCHIVE, LAST_RESORT = (
     f"docs/operator/{name}.md"
@@ -68,6 +83,28 @@ def await_calm(service):
     require(service.opens() and within(LONG, is_calm), "the service is not at its ease")
 
 
+def expect_all_watched(service):
+    """Each running node is a target under its role, and tells a stranger that it lives."""
+    file = service.office.parent / "targets.json"
+    roles = {name: service.role(name).replace("spare", "replica") for name in service.names}
+    wanted = {f"127.0.0.1:{service.ports[name]}": role for name, role in roles.items()}
+
+    def targets():
+        groups = json.loads(file.read_text()) if file.exists() else []
+        return {it: group["labels"]["role"] for group in groups for it in group["targets"]}
+
+    def lives(target):
+        with suppress(OSError):
+            context = ssl.create_default_context(cafile=service.identity)
+            with closing(HTTPSConnection(target, context=context, timeout=ANSWER)) as node:
+                node.request("GET", "/v1/live")
+                return node.getresponse().status == 200
+
+    expect(within(LONG, lambda: targets() == wanted), wanted, targets())
+    for target in wanted:
+        expect(within(LONG, partial(lives, target)), f"{target} to be live", "no answer")
+
+
 def set_up(site, reader, *edits):
     """The sample service, on loopback. On a busy machine it must not recover by itself."""
     service = site.machines(site.dir / "office", [*SAMPLE, *KEEPERS, "mirror1", "mirror2"])
@@ -119,6 +156,7 @@ def test_an_operator_sets_up_a_service_and_survives_each_disaster(site, reader):
     service.start()
     reader.do(RUNNING, MACHINES)
     await_calm(service)
+    expect_all_watched(service)
 
     lose(service, *SAMPLE, "spare4")
     add_tables(reader, service, "spare5", "spare6", "spare7")
@@ -127,6 +165,7 @@ def test_an_operator_sets_up_a_service_and_survives_each_disaster(site, reader):
     reader.do(DISASTER)
     is_followed = within(LONG, lambda: monitored.read_text() == service.identity.read_text())
     expect(is_followed, "Prometheus to have the new certificate", monitored.read_text())
+    expect_all_watched(service)
     await_calm(service)
 
     lose(service, *KEEPERS)

@@ -23,6 +23,7 @@ from kedge.model import (
     Payment,
     PaymentName,
     Statement,
+    StatementStream,
 )
 
 __all__ = [
@@ -45,6 +46,7 @@ __all__ = [
     "Refused",
     "SequenceConflict",
     "Statement",
+    "StatementStream",
     "Unavailable",
     "new_id",
 ]

@@ -42,6 +42,7 @@ from kedge.model import (
     Page,
     Payment,
     Statement,
+    StatementStream,
 )
 from kedge.orders import Author
 from kedge.places import Places
@@ -154,34 +155,20 @@ class Client(ById):
         self, account_id: str, since: datetime | None = None, until: datetime | None = None
     ) -> Statement:
         """The movements from `since` to just before `until`: by default, from the start to now."""
+        stream = self.stream_statement(account_id, since, until)
+        return Statement(stream.opening_balance, list(stream.movements), stream.closing)
+
+    def stream_statement(
+        self, account_id: str, since: datetime | None = None, until: datetime | None = None
+    ) -> StatementStream:
+        """The same for a long statement, of which it holds one page at a time."""
         if since and until and since > until:
             raise ValueError("the statement would end before it begins")
         # First, since it waits for a time that is just ahead: the closing one is then no earlier.
-        opening = balance = self._opening_balance(account_id, since) if since else 0
+        opening = self._opening_balance(account_id, since) if since else 0
         closing = self.account(account_id, at=until)
-        movements = []
-        for each in self._settled(account=account_id, since=since, until=until):
-            if each["seqno"] > closing.as_of:
-                break
-            if each["status"] == "settled":
-                other, sign = ("to", -1) if each["from"] == account_id else ("from", 1)
-                amount = sign * each["amount"]
-                balance += amount
-                place = each["seqno"], each["time"]
-                movements.append(Movement(*place, each[other], amount, balance, each["reference"]))
-        if balance != closing.balance:
-            raise KedgeError("the movements do not lead to the closing balance; ask again")
-        return Statement(opening, movements, closing)
-
-    def _settled(self, account: str, since: datetime | None, until: datetime | None) -> list[Json]:
-        only: Filter = {"account": account, "since": since, "until": until}
-        try:
-            return list(self.transactions(1, **(only | {"kinds": "settled"})))
-        except Refused as refusal:
-            if refusal.code != "bad_request":
-                raise
-            # A replica that has yet to be upgraded knows no such kind.
-            return list(self.transactions(1, **only))
+        settled = self.transactions(account=account_id, since=since, until=until, kinds="settled")
+        return StatementStream(opening, _movements(settled, opening, closing), closing)
 
     def _opening_balance(self, account_id: str, since: datetime) -> int:
         try:
@@ -437,6 +424,18 @@ class Channel:
             raise kind(
                 f"another process has used {self.name!r} since a fork; give each its own channel"
             )
+
+
+def _movements(settled: Iterator[Json], balance: int, closing: Account) -> Iterator[Movement]:
+    for each in settled:
+        if each["seqno"] > closing.as_of:
+            break
+        other, sign = ("to", -1) if each["from"] == closing.id else ("from", 1)
+        amount = sign * each["amount"]
+        balance += amount
+        yield Movement(each["seqno"], each["time"], each[other], amount, balance, each["reference"])
+    if balance != closing.balance:
+        raise KedgeError("the movements do not lead to the closing balance; ask again")
 
 
 def _account(found: Json) -> Account:

@@ -1,6 +1,7 @@
 """The values that a bank sends and gets. Amounts are integers in minor units."""
 
 import base64
+from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, Literal, TypedDict
@@ -184,4 +185,16 @@ class Statement:
 
     opening_balance: int
     movements: list[Movement]
+    closing: Account
+
+
+@dataclass(frozen=True)
+class StatementStream:
+    """A statement whose movements are fetched as they are read.
+
+    They end with `KedgeError` unless they lead to `closing.balance`, so act on none before the end.
+    """
+
+    opening_balance: int
+    movements: Iterator[Movement]
     closing: Account

@@ -1,4 +1,4 @@
-//! The check for a load balancer, which has no client certificate.
+//! The checks for a load balancer and a supervisor, which have no client certificate.
 
 use std::sync::Arc;
 
@@ -20,4 +20,13 @@ pub(super) async fn health(State(api): State<Arc<Api>>) -> Result<Json<Value>, A
     (status.serves() && status.can_commit && status.role != Role::Spare)
         .then(|| Json(json!({})))
         .ok_or_else(closed)
+}
+
+/// 200 from a node in any role and state, while it runs. It needs no client certificate.
+#[utoipa::path(get, path = "/v1/live", tag = "node", security(()),
+    responses((status = 200, description = "An empty object", body = Object)))]
+pub(super) async fn live() -> Json<Value> {
+    // It asks nothing of other nodes: a supervisor that restarted all those which cannot commit
+    // would turn a short outage into a roll call.
+    Json(json!({}))
 }

@@ -77,6 +77,13 @@ pub(super) async fn directory(State(api): State<Arc<Api>>, caller: Caller) -> Re
     answer(&api, caller, Query::State(StateQuery::Directory)).await
 }
 
+/// Every node's name, URL and key.
+#[utoipa::path(get, path = "/v1/nodes", tag = "bank",
+    responses((status = 200, body = kedge_wire::Nodes)))]
+pub(super) async fn nodes(State(api): State<Arc<Api>>, caller: Caller) -> Reply {
+    answer(&api, caller, Query::State(StateQuery::Nodes)).await
+}
+
 /// The caller's accounts, in order of id.
 #[utoipa::path(get, path = "/v1/accounts", tag = "bank",
     params(AccountsParameters), responses((status = 200, body = Accounts)))]
@@ -306,9 +313,9 @@ pub(super) async fn ask(api: &Api, caller: &mut Caller, query: Query) -> Result<
         Query::History(HistoryQuery::ById(_)) => Some(&api.id_reads),
         Query::History(_) | Query::State(StateQuery::Accounts { .. }) => Some(&api.history_reads),
         // Payments wait while the state is read, and each of these may read thousands of entries.
-        Query::State(StateQuery::Channels | StateQuery::Controls | StateQuery::Directory) => {
-            Some(&api.listings)
-        }
+        Query::State(
+            StateQuery::Channels | StateQuery::Controls | StateQuery::Directory | StateQuery::Nodes,
+        ) => Some(&api.listings),
         Query::State(StateQuery::Account(_) | StateQuery::Channel(_) | StateQuery::Day) => None,
     };
     let (principal, mut taken) = (caller.principal.clone(), Ok(None));

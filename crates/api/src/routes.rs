@@ -101,6 +101,7 @@ pub(super) fn router(api: Arc<Api>) -> Router {
             get(reads::directory).post(writes::change_directory),
         )
         .route("/v1/checkpoint", get(reads::checkpoint))
+        .route("/v1/nodes", get(reads::nodes))
         .route("/v1/nodes/{key}", get(reads::node))
         .route("/v1/recoveries", get(reads::recoveries))
         .route(
@@ -110,6 +111,7 @@ pub(super) fn router(api: Arc<Api>) -> Router {
         .route("/v1/succession", get(reads::succession))
         .route("/v1/status", get(reads::status))
         .route("/v1/health", get(health::health))
+        .route("/v1/live", get(health::live))
         .route("/v1/openapi.json", get(description))
         .route("/metrics", get(metrics::metrics))
         .route_layer(middleware::from_fn_with_state(api.clone(), check_and_time))
@@ -229,6 +231,7 @@ pub fn openapi() -> Value {
         reads::transaction,
         reads::recoveries,
         reads::checkpoint,
+        reads::nodes,
         reads::node,
         reads::receipt,
         reads::chain,
@@ -236,6 +239,7 @@ pub fn openapi() -> Value {
         reads::succession,
         reads::status,
         health::health,
+        health::live,
         description,
         metrics::metrics,
     ),

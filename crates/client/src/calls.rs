@@ -154,6 +154,11 @@ impl Client {
         self.get("/v1/directory").await
     }
 
+    /// Every node that the directory lists. Unlike the directory, a bank may read this.
+    pub async fn nodes(&self) -> Result<kedge_wire::Nodes, Error> {
+        self.get("/v1/nodes").await
+    }
+
     pub async fn account(&self, id: &str) -> Result<Account, Error> {
         self.get(&format!("/v1/accounts/{}", segment(id)?)).await
     }

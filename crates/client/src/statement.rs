@@ -3,7 +3,7 @@
 use kedge_books::{Outcome, PaymentId, Transaction};
 use kedge_trust::{Code, Seqno, Time};
 use kedge_wire::{Account, AccountParameters, Kinds, MAX_PAGE, PageParameters};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Client, Error};
 
@@ -20,7 +20,7 @@ pub struct Statement {
 }
 
 /// A settled payment, as one of its two accounts sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Movement {
     pub seqno: Seqno,
     pub time: Option<Time>,

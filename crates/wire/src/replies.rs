@@ -163,6 +163,15 @@ pub struct NamedChannel {
     pub sequence: u64,
 }
 
+/// Every node that the directory lists.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Nodes {
+    pub replicas: Vec<Member>,
+    pub spares: Vec<Member>,
+    pub keepers: Vec<Member>,
+    pub mirrors: Vec<Member>,
+}
+
 /// Whether a key is that of a replica, a spare or a mirror of the service.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ListedNode {

@@ -50,6 +50,7 @@ pub enum StateQuery {
     Directory,
     Controls,
     Day,
+    Nodes,
 }
 
 /// A read of the ledger, which may have to wait for a disk or the archive.

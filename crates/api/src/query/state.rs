@@ -5,7 +5,7 @@ use kedge_protocol::Refusal;
 use kedge_tasks::offload;
 use kedge_trust::Seqno;
 use kedge_wire::{
-    Account, Accounts, ChannelPosition, Channels, Controls, Listing, MAX_PAGE, NamedChannel,
+    Account, Accounts, ChannelPosition, Channels, Controls, Listing, MAX_PAGE, NamedChannel, Nodes,
 };
 use serde::Serialize;
 
@@ -50,6 +50,7 @@ pub async fn from_state(
             Err(forbidden(caller, "banks"))
         }
         (StateQuery::Day, _) => answer(state, days::today).await,
+        (StateQuery::Nodes, _) => answer(state, |view| Ok(nodes(&view.directory()))).await,
         (StateQuery::Directory, None) => {
             let read = |view: &View| Listing {
                 storage_format: Some(view.format().into()),
@@ -120,6 +121,15 @@ fn controls(view: &View, bank: &str) -> Controls {
         stopped: directory.is_stopped(bank),
         credit_caps: directory.credit_caps().filter_map(|it| cap(it.0)).collect(),
         as_of: view.seqno(),
+    }
+}
+
+fn nodes(directory: &Directory) -> Nodes {
+    Nodes {
+        replicas: directory.replicas().cloned().collect(),
+        spares: directory.spares().cloned().collect(),
+        keepers: directory.keepers().cloned().collect(),
+        mirrors: directory.mirrors().cloned().collect(),
     }
 }
 

@@ -12,6 +12,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use super::connection::Connection;
+use super::targets;
 use crate::output::{Output, Refusal};
 use crate::runtime::interruption;
 
@@ -28,6 +29,9 @@ pub struct Follow {
     /// Keep this file current too, with one replica's URL a line. Those in it are also called
     #[arg(long, value_name = "FILE")]
     urls: Option<PathBuf>,
+    /// Keep this file current too, with every node as a target for Prometheus's `file_sd_configs`
+    #[arg(long, value_name = "FILE")]
+    targets: Option<PathBuf>,
     /// Catch up and exit
     #[arg(long)]
     once: bool,
@@ -63,8 +67,15 @@ impl Follow {
         let client = Client::new(settings)?;
         let (held, interrupted) = (client.identity(), interruption()?);
         let mut current = None;
+        let keeping_targets = async {
+            match &self.targets {
+                Some(path) if !self.once => targets::keep(&client, path, out).await,
+                _ => std::future::pending().await,
+            }
+        };
         let outcome = tokio::select! {
             outcome = self.follow(&client, &mut current, out) => outcome,
+            Err(error) = keeping_targets => Err(error),
             () = interrupted, if !self.once => Ok(()),
         };
         match outcome {
@@ -130,6 +141,9 @@ impl Follow {
                 Err(error) => return Err(error.into()),
             }
             if self.once {
+                if let Some(path) = &self.targets {
+                    targets::write(&client.nodes().await?, path)?;
+                }
                 return Ok(());
             }
             let _ = timeout(LOOK_EVERY, client.until_disturbed()).await;

@@ -7,13 +7,15 @@ use anyhow::Context;
 use kedge_client::wire::{AccountParameters, files, parse_time};
 use kedge_client::{Client, Error, Movement};
 use kedge_trust::Time;
+use serde::Serialize;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
 use super::connection::Connection;
 use super::messages;
 use super::rows::{csv_writer, make_inert};
-use super::table::{layout, word};
+use super::spool::Spool;
+use super::table::{streamed, word};
 use crate::admin::folder;
 use crate::output::Output;
 
@@ -26,6 +28,16 @@ const HEADER: [&str; 7] = [
     "balance",
     "reference",
 ];
+
+const UNSPOOLED: &str = "cannot keep this long statement in a temporary file. Give --csv, or set \
+    TMPDIR to a folder with room";
+
+#[derive(Serialize)]
+struct Whole<'a> {
+    #[serde(flatten)]
+    totals: Value,
+    movements: &'a Spool<Movement>,
+}
 
 #[derive(clap::Args)]
 pub struct Statement {
@@ -63,7 +75,7 @@ impl Statement {
             balance_row("opening", self.since, opening),
             balance_row("closing", self.until, closing.balance),
         );
-        let mut report = json!({
+        let report = json!({
             "account": closing.id, "currency": closing.currency, "since": self.since, "until": self.until,
             "opening_balance": opening, "closing_balance": closing.balance, "as_of": closing.as_of,
         });
@@ -84,16 +96,22 @@ impl Statement {
             return saved(report, path, count);
         }
         let Some(path) = &self.csv else {
-            let mut movements = Vec::new();
+            // Only a whole statement that adds up is printed.
+            let mut movements = Spool::new();
             while let Some(more) = statement.next().await? {
-                movements.extend(more);
+                movements.push(&more).context(UNSPOOLED)?;
             }
             let rows = [first]
                 .into_iter()
-                .chain(movements.iter().map(movement_row))
+                .chain(movements.iter().map(|it| movement_row(&it)))
                 .chain([last]);
-            report["movements"] = json!(movements);
-            return out.print(&report, format!("{title}\n\n{}", layout(HEADER, rows)));
+            let whole = Whole {
+                totals: report,
+                movements: &movements,
+            };
+            let table = streamed(HEADER, rows);
+            out.print(&whole, format_args!("{title}\n\n{table}"))?;
+            return movements.check().context(UNSPOOLED);
         };
         let unwritable = || format!("cannot write {}", path.display());
         let target = folder::destination(path)?;

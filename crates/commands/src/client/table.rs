@@ -1,6 +1,6 @@
 //! Lists printed for people.
 
-use std::fmt::{self, Display};
+use std::fmt::{self, Display, Write};
 
 /// Lines up rows under a header. Control characters are escaped, because cells hold callers' text.
 pub fn layout<const N: usize>(
@@ -16,16 +16,22 @@ pub fn streamed<const N: usize>(
     header: [&str; N],
     rows: impl Iterator<Item = [String; N]> + Clone,
 ) -> impl Display {
-    let rows = rows.map(|row| row.map(|cell| printable(&cell)));
+    let shown = |cell: String| match cell.contains(char::is_control) {
+        true => printable(&cell),
+        false => cell,
+    };
+    let rows = rows.map(move |row| row.map(shown));
     let rows = std::iter::once(header.map(String::from)).chain(rows);
     fmt::from_fn(move |out| {
         let widths = rows.clone().fold([0; N], |widths, row| {
             std::array::from_fn(|at| widths[at].max(row[at].chars().count()))
         });
+        let mut line = String::new();
         for (number, row) in rows.clone().enumerate() {
-            let cells = row.iter().zip(widths);
-            let line =
-                Vec::from_iter(cells.map(|(cell, width)| format!("{cell:width$}"))).join("  ");
+            line.clear();
+            for (cell, width) in row.iter().zip(widths) {
+                write!(line, "{cell:width$}  ")?;
+            }
             let before = if number > 0 { "\n" } else { "" };
             write!(out, "{before}{}", line.trim_end())?;
         }

@@ -126,9 +126,16 @@ pub fn print(job: &Job, paid: Result<(), Stop>, rejects: Rejects) -> anyhow::Res
 
     let results = Results(rows);
     let cells = |it: Listed| {
-        let mut cells = json!(it);
-        cells["sent"] = json!(it.sent);
-        COLUMNS.map(|name| word(&cells[name]))
+        [
+            word(Some(it.result.seqno).filter(|seqno| seqno.0 > 0)),
+            word(it.result.status),
+            word(it.result.reason),
+            word(it.sent),
+            word(it.result.time),
+            word(it.result.id),
+            word(it.line),
+            it.reference.into(),
+        ]
     };
     let text = table::streamed(COLUMNS, results.iter().map(cells));
     let report = Report {
