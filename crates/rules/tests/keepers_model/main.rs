@@ -675,6 +675,13 @@ mod deeper {
 
     #[test]
     #[ignore = "slow"]
+    fn three_rivals_and_a_rollback() {
+        let runs = &[First, First, First];
+        check(&Scenario { runs, ..rivals(3) }, &[]);
+    }
+
+    #[test]
+    #[ignore = "slow"]
     fn five_keepers_with_two_disasters() {
         check(
             &Scenario {
