@@ -112,3 +112,17 @@ def test_an_order_for_the_original_pays_in_no_import_even_under_the_same_operato
     body, original = paying("one"), scope_of(old.identity)
     assert refusal(new, body, order(new, body, scope=original)) == (403, "order_elsewhere")
     assert refusal(new, body, order(new, body)) == (200, None)
+
+
+def test_an_order_for_a_drill_pays_only_there(site):
+    service = site.service(names=[*THREE, "spare1"])
+    service.pay(1)
+    require(service.opens(), "the spare is behind")
+    require((drill := service.recover("--drill")).ok, drill)
+    scopes = [scope_of(it) for it in (service.identity, service.office / "drill.pem")]
+    body = paying("one")
+    for_real, for_drill = (order(service, body, scope=scope) for scope in scopes)
+    assert refusal(service, body, for_drill) == (403, "order_elsewhere")
+    service.identity, service.names = service.office / "drill.pem", ["spare1"]
+    assert refusal(service, body, for_real) == (403, "order_elsewhere")
+    assert refusal(service, body, for_drill) == (200, None)

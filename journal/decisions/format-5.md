@@ -3,8 +3,7 @@
 **Problem.** An intruder on the leader can write any payment, and a receipt shows only that the service wrote a bank's name. The ledger also has no day.
 Both need new leaves and state, and keepers' hosts upgrade in their own time, so the format is settled once. [The models](a-break-in.md) came first.
 
-**No service begins format 5 yet.** `Format` has no such value, and nothing sets the directory's section 8, without which orders are refused.
-Of sections 1 to 3, `trust` and `books` have items 1 to 4, with [a schema and vectors](../../crates/trust/tests/golden/orders). No header, certificate or receipt carries any of it yet. The rest is on paper only, and has had no review or model.
+Services begin format 5. [The format's page](../../docs/formats/orders.md) has what a signer or a verifier needs, and [how orders travel](orders-in-the-service.md) has the service's side.
 
 The notation is that of [transactions](../../docs/formats/transactions.md). `u128` is a `varint` of up to 128 bits, and `i128` its zigzag form.
 

@@ -15,9 +15,10 @@ use kedge_trust::{Code, Fingerprint};
 use kedge_wire::{KEEPERS_HEADER, POLICY_HEADER, ProblemBody, SIGNER_HEADER, Signer};
 use serde_json::{Value, json};
 use tower::ServiceExt;
+use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
-use utoipa::{Modify, OpenApi};
+use utoipa::{Modify, OpenApi, PartialSchema};
 
 use super::caller::{Inquirer, ProvenKey};
 use super::error::ApiError;
@@ -26,6 +27,7 @@ use super::{Api, body, controls, days, health, ids, metrics, pages, reads, searc
 
 const PAYMENTS: &str = "/v1/payments";
 const PAYMENT: &str = "/v1/payments/{id}";
+const READS_BY_POST: [&str; 2] = ["/v1/payments/search", "/v1/payments/lookup"];
 
 /// Marks a request with [`SIGNER_HEADER`].
 #[derive(Clone)]
@@ -269,6 +271,15 @@ impl Modify for Conventions {
                 Content::new(Some(Ref::from_schema_name("ProblemBody"))),
             )
             .build();
+        for (path, item) in &mut api.paths.paths {
+            if let Some(write) = item
+                .post
+                .as_mut()
+                .filter(|_| !READS_BY_POST.contains(&&**path))
+            {
+                (write.parameters.get_or_insert_default()).extend(order_headers().map(RefOr::T));
+            }
+        }
         let paths = api.paths.paths.values_mut();
         for operation in paths
             .flat_map(|path| [&mut path.get, &mut path.post])
@@ -283,6 +294,17 @@ impl Modify for Conventions {
             replies.insert("default".into(), error.clone().into());
         }
     }
+}
+
+fn order_headers() -> [Parameter; 2] {
+    [
+        ("Kedge-Order", "The author's signed order, in base64url. Without one, an author who must sign gets 403"),
+        ("Kedge-Seed", "The seed of that order's salts, in base64url"),
+    ]
+    .map(|(name, meaning)| {
+        let header = ParameterBuilder::new().name(name).parameter_in(ParameterIn::Header);
+        (header.description(Some(meaning)).schema(Some(String::schema()))).build()
+    })
 }
 
 #[cfg(test)]

@@ -17,6 +17,8 @@ use crate::{cores, offload};
 pub enum Pool {
     /// Executes blocks, which callers wait for.
     Blocks,
+    /// Checks the orders that followers pass to the leader.
+    Orders,
     /// Seals segments and makes snapshots, at a low priority.
     Snapshots,
     /// Introduces mirrors, which may come in their hundreds, at the same priority.
@@ -28,6 +30,7 @@ pub enum Pool {
 }
 
 static BLOCKS: LazyLock<ThreadPool> = LazyLock::new(|| pool("blocks", 4, 0));
+static ORDERS: LazyLock<ThreadPool> = LazyLock::new(|| pool("orders", 4, 0));
 static SNAPSHOTS: LazyLock<ThreadPool> = LazyLock::new(|| pool("snapshots", 2, 5));
 static INTRODUCTIONS: LazyLock<ThreadPool> = LazyLock::new(|| pool("introductions", 1, 5));
 static REJOINING: LazyLock<ThreadPool> = LazyLock::new(|| pool("rejoining", 4, 10));
@@ -46,6 +49,7 @@ impl Pool {
         }
         let (pool, place) = match self {
             Self::Blocks => (&BLOCKS, None),
+            Self::Orders => (&ORDERS, None),
             Self::Snapshots => (&SNAPSHOTS, None),
             Self::Introductions => (&INTRODUCTIONS, INTRODUCTION_PLACES.acquire().await.ok()),
             Self::Rejoining => (&REJOINING, None),

@@ -24,7 +24,7 @@ pub enum Format {
 
 impl Format {
     /// Every format, oldest first.
-    pub const ALL: [Self; 4] = [Self::V1, Self::V2, Self::V3, Self::V4];
+    pub const ALL: [Self; 5] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
     /// The newest that this program can write.
     pub const NEWEST: Self = Self::V5;
 

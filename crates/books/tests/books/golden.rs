@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use bytes::{Buf, Bytes};
 use kedge_books::*;
 use kedge_trust::{
-    Completeness, Endorsement, Epoch, Evidence, Format, Hash, Link, Seqno, ServiceKey, leaf,
+    Completeness, Endorsement, Epoch, Evidence, Format, Hash, Link, OwnKey, Scope, Seed, Seqno,
+    ServiceKey, SignedOrder, Time, leaf,
 };
 
 use crate::harness::*;
@@ -174,7 +175,7 @@ fn with_holds() -> Leader {
     let hold = |id, ms, decider| held(with_id(id, "n1", "s1", 10), ms, decider);
     let dressed = Payment {
         reference: "Miete März".into(),
-        not_after: Some(kedge_trust::Time::MAX),
+        not_after: Some(Time::MAX),
         attachment: Some(Attachment(b"<Document/>\xff".into())),
         ..hold("a", 7000, None)
     };
@@ -210,6 +211,56 @@ fn with_holds() -> Leader {
     ] {
         leader.ask(looked_up(&leader, request));
     }
+    leader
+}
+
+/// Orders of each kind, with omissions, and the closing of a day.
+fn with_orders() -> Leader {
+    let mut leader = crate::ids::small(Format::V5);
+    let [operator, north, south] = [21, 22, 23].map(|seed| OwnKey::from_seed([seed; 32]));
+    let listed = |name: &str, key: &OwnKey| Change::AddBank {
+        name: name.into(),
+        key: key.fingerprint(),
+    };
+    let key = operator.fingerprint();
+    let keys = [
+        Change::AddOperator { key },
+        listed("north", &north),
+        listed("south", &south),
+    ];
+    leader.ask(Request::Changes(keys.into()));
+    let (scope, times) = (
+        Scope::of(signer().ledger, &[]),
+        (
+            leader.time,
+            Time::from_millis(leader.time.millis() + 60_000),
+        ),
+    );
+    let required = Request::Changes(vec![Change::RequireSignatures(Signers::All)]);
+    let (required, seed) = (Instruction::new(required, false).unwrap(), Seed([0; 32]));
+    let order = SignedOrder::by(&operator, required.order(scope, times, &seed, None));
+    let required = Request::Instructed(required.signed(order, seed).unwrap().into());
+    assert_eq!(leader.ask(required), Reply::Changes(Ok(())));
+    let hold = held(with_id("h", "n1", "s1", 10), 7000, None);
+    for (number, (by, request)) in (1..).zip([
+        (&operator, open([account("n3", "north", "EUR", 5)])),
+        (&north, pay("north", "gw-1", 1, &[payment("n1", "s1", 1)])),
+        (&north, request("north", &[named("a", 2), hold], true)),
+        (
+            &south,
+            decide("south", &[decision("north", "h", true)], false),
+        ),
+        (&north, send(&[named("a", 2), named("b", 3)])),
+        (&north, pay("north", "gw-1", 2, &[named("b", 3)])),
+        (&north, cancel("c")),
+    ]) {
+        let (seed, before) = (Seed([number; 32]), leader.executor.tip());
+        let order = SignedOrder::by(by, request.order(scope, times, &seed).unwrap());
+        leader.ask(looked_up(&leader, request.signed(order, seed).unwrap()));
+        assert!(leader.executor.tip() > before, "request {number}");
+    }
+    leader.time = Time::from_millis(leader.time.millis() + 86_400_000);
+    leader.ask(Request::Changes(vec![Change::TimePassed]));
     leader
 }
 
@@ -254,6 +305,7 @@ fn the_same_requests_still_give_the_golden_bytes() {
         (replayed("v2/"), "v2/"),
         (with_ids(), "v4/"),
         (with_holds(), "v4/holds/"),
+        (with_orders(), "v5/"),
         // A real service wrote these. They have every change that format 4 adds but `HandedOver`.
         (replayed("v4/keepers/"), "v4/keepers/"),
     ] {
@@ -317,7 +369,7 @@ fn check_bytes(mut leader: Leader, folder: &str) {
 
 #[test]
 fn the_golden_files_open_and_agree_with_each_other() {
-    ["", "v2/", "v3/", "v4/", "v4/holds/", "v4/keepers/"]
+    ["", "v2/", "v3/", "v4/", "v4/holds/", "v4/keepers/", "v5/"]
         .into_iter()
         .for_each(open_files);
 }

@@ -6,7 +6,7 @@
 use futures::future::join_all;
 use kedge_books::{Instruction, Reply, Request};
 use kedge_protocol::{Acknowledgement, Refusal, Removals, Submission};
-use kedge_tasks::offload;
+use kedge_tasks::pool::Pool;
 use kedge_trust::{OrderFault, Time};
 use rayon::prelude::*;
 
@@ -19,7 +19,7 @@ impl Engine {
     /// Applies a caller's request here, as the leader.
     pub(super) async fn propose_one(&self, asked: Submission) -> Result<Acknowledgement, Refusal> {
         let opened = match is_slow(&asked) {
-            true => offload(|| open(asked)).await,
+            true => Pool::Orders.run(|| open(asked)).await,
             false => open(asked),
         };
         self.propose_opened(opened).await
@@ -29,7 +29,11 @@ impl Engine {
     pub async fn propose_all(&self, all: Vec<Submission>) -> Vec<Result<Acknowledgement, Refusal>> {
         let orders = all.iter().filter(|it| it.order.is_some()).count();
         let opened: Vec<_> = match orders > 1 || all.iter().any(is_slow) {
-            true => offload(|| all.into_par_iter().map(open).collect()).await,
+            true => {
+                Pool::Orders
+                    .run(|| all.into_par_iter().map(open).collect())
+                    .await
+            }
             false => all.into_iter().map(open).collect(),
         };
         join_all(opened.into_iter().map(|it| self.propose_opened(it))).await

@@ -125,7 +125,7 @@ fn long_rotation(format: Format) -> Vec<u8> {
 
 #[test]
 fn a_long_rotation_takes_the_same_turns_as_ever() {
-    for format in [Format::V2, Format::V3, Format::V4] {
+    for format in [Format::V2, Format::V3, Format::V4, Format::V5] {
         assert!(long_rotation(format) == std::fs::read(manifest_path(format)).unwrap());
     }
 }

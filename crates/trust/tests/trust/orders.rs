@@ -216,3 +216,24 @@ fn a_receipt_shows_its_author_after_a_recovery_and_a_retired_key_can_name_no_oth
         );
     }
 }
+
+#[test]
+fn a_certificate_gives_its_scope_unless_it_is_a_successors_from_before_orders() {
+    let (key, first) = (history::key(9, 0), order().scope);
+    let roster = Roster::after(None, first.ledger, key.public().fingerprint(), Vec::new());
+    let scope_in = |scope, epoch| {
+        let minted = key.anchor_in(scope, (&roster, None, None), Epoch(epoch));
+        Anchor::from_pem(minted.pem().as_bytes()).unwrap().scope()
+    };
+    assert_eq!((scope_in(None, 0), scope_in(None, 1)), (Some(first), None));
+    for import in [None, Some(Hash([3; 32]))] {
+        for is_drill in [false, true] {
+            let scope = Some(Scope {
+                import,
+                is_drill,
+                ..first
+            });
+            assert_eq!(scope_in(scope, 1), scope);
+        }
+    }
+}

@@ -19,8 +19,11 @@ use crate::world::{
     Machine, OPERATOR, Outcome, Process, SECOND, TICK, World, approved, approvers, signed,
 };
 
-fn two_of_three(seed: u64, replicas: usize) -> World {
-    with_approvals(busy(seed, replicas))
+/// Also gives the version of the directory for which its first plan must be approved.
+fn two_of_three(seed: u64, replicas: usize) -> (World, u64) {
+    let mut world = with_approvals(busy(seed, replicas));
+    let version = world.directory(&[0, 1]).version;
+    (world, version)
 }
 
 pub(super) fn with_approvals(mut world: World) -> World {
@@ -43,7 +46,12 @@ impl World {
     }
 
     /// Destroys the keepers, and has the last resort approved: onto so many machines, and new keepers.
-    fn approved_last_resort(&mut self, seats: usize, accept_loss_after: Seqno) -> Proposal {
+    fn approved_last_resort(
+        &mut self,
+        version: u64,
+        seats: usize,
+        accept_loss_after: Seqno,
+    ) -> Proposal {
         let mut plan = RecoveryPlan {
             accept_loss_after: Some(accept_loss_after),
             without_archive: true,
@@ -55,7 +63,7 @@ impl World {
         }
         signed(Proposal::new(
             self.anchor().fingerprint(),
-            0,
+            version,
             Plan::Recovery(plan),
         ))
     }
@@ -93,8 +101,8 @@ impl World {
 #[test]
 fn a_plan_for_a_version_to_come_stops_no_replica() {
     for_seeds(SEEDS, |seed| {
-        let mut world = two_of_three(seed, 3);
-        let approval = world.approved_recovery(1);
+        let (mut world, version) = two_of_three(seed, 3);
+        let approval = world.approved_recovery(version + 1);
         for place in 0..3 {
             assert_eq!(
                 world.fence_refusal(place, &approval),
@@ -108,8 +116,8 @@ fn a_plan_for_a_version_to_come_stops_no_replica() {
 #[test]
 fn a_used_approval_shuts_out_no_replica_that_missed_the_opening() {
     for_seeds(SEEDS, |seed| {
-        let (mut world, late) = (two_of_three(seed, 5), 4);
-        let approval = world.approved_recovery(0);
+        let ((mut world, version), late) = (two_of_three(seed, 5), 4);
+        let approval = world.approved_recovery(version);
         assert_eq!(world.fence_refusal(late, &approval), None);
         world.machines[late].kill();
         let replicas = Vec::from_iter(world.machines.iter().map(|one| one.member.clone()));
@@ -133,10 +141,10 @@ fn a_used_approval_shuts_out_no_replica_that_missed_the_opening() {
 fn wherever_an_approved_last_resort_dies_banks_are_led_only_to_the_identity_that_opens() {
     use Milestone::{Choose, Fence, Mint, Open, Publish, Record};
     for_seeds(0..12, |seed| {
-        let mut world = two_of_three(seed, 5);
+        let (mut world, version) = two_of_three(seed, 5);
         world.come_to_rest();
         let (held, last) = (world.anchor(), world.status(0).commit);
-        let approval = world.approved_last_resort(5, last);
+        let approval = world.approved_last_resort(version, 5, last);
         world.machines.iter_mut().for_each(Machine::kill);
         world.machines[2..].iter_mut().for_each(Machine::empty_disk);
         world.start(0..5);
@@ -171,7 +179,7 @@ fn wherever_an_approved_last_resort_dies_banks_are_led_only_to_the_identity_that
 #[test]
 fn replicas_that_return_with_more_than_an_accepted_loss_kept_raise_an_alarm() {
     for_seeds(SEEDS, |seed| {
-        let mut world = two_of_three(seed, 5);
+        let (mut world, version) = two_of_three(seed, 5);
         world.come_to_rest();
         let last = world.status(0).commit;
         let backups = Vec::from_iter(world.machines[..3].iter().map(|one| one.disk.backup()));
@@ -182,7 +190,7 @@ fn replicas_that_return_with_more_than_an_accepted_loss_kept_raise_an_alarm() {
         world.machines.iter_mut().for_each(Machine::kill);
         (world.machines.iter_mut().zip(backups)).for_each(|(one, disk)| one.swap_disk(disk));
         world.start(0..3);
-        let approval = world.approved_last_resort(3, last);
+        let approval = world.approved_last_resort(version, 3, last);
         world.recover(|plan| plan.adopt(approval)).unwrap();
 
         world.start(3..5);
@@ -198,11 +206,15 @@ fn replicas_that_return_with_more_than_an_accepted_loss_kept_raise_an_alarm() {
 #[test]
 fn a_flood_of_refused_requests_delays_no_approved_one() {
     for_seeds(0..4, |seed| {
-        let mut world = two_of_three(seed, 3);
+        let (mut world, version) = two_of_three(seed, 3);
         let (identity, thief) = (world.anchor().fingerprint(), approvers()[0].fingerprint());
         let relist = vec![Change::AddOperator { key: thief }];
-        let used = approved(identity, 0, relist.clone());
-        let mut alone = signed(Proposal::new(identity, 1, Plan::Changes(relist.clone())));
+        let used = approved(identity, version, relist.clone());
+        let mut alone = signed(Proposal::new(
+            identity,
+            version + 1,
+            Plan::Changes(relist.clone()),
+        ));
         alone.signatures.truncate(1);
         let alone = [&[Change::Approved(alone.approval().into())], &relist[..]].concat();
         let flood = [
@@ -229,7 +241,11 @@ fn a_flood_of_refused_requests_delays_no_approved_one() {
         };
         assert_eq!(send(&used, None, &[]), Reply::Changes(Ok(())));
 
-        let plan = approved(identity, 1, vec![Change::RevokeKey { key: thief }]);
+        let plan = approved(
+            identity,
+            version + 1,
+            vec![Change::RevokeKey { key: thief }],
+        );
         let Reply::TurnedBack(TurnedBack::Stale(given)) =
             send(&plan, Some(Precondition::NEW), &flood)
         else {
@@ -245,12 +261,12 @@ fn a_flood_of_refused_requests_delays_no_approved_one() {
 #[test]
 fn a_late_plan_lifts_no_later_stop() {
     for_seeds(0..2, |seed| {
-        let mut world = two_of_three(seed, 3);
+        let (mut world, version) = two_of_three(seed, 3);
         world.come_to_rest();
         let (bank, identity) = (bank_name(0), world.anchor().fingerprint());
         let lift = approved(
             identity,
-            0,
+            version,
             vec![Change::LiftStop {
                 bank: bank.clone(),
                 version: None,
@@ -311,8 +327,8 @@ fn a_change_that_no_keeper_got_refuses_no_approved_recovery() {
 #[test]
 fn a_rerun_opens_a_published_identity_on_a_seat_that_restarted_before_its_record() {
     for_seeds(0..3, |seed| {
-        let (mut world, seat) = (two_of_three(seed, 3), seed as usize % 3);
-        let approval = world.approved_recovery(0);
+        let ((mut world, version), seat) = (two_of_three(seed, 3), seed as usize % 3);
+        let approval = world.approved_recovery(version);
         let mut plan = world.operator.plan();
         plan.adopt(approval.clone());
         let run = world.operator.begin(plan, Some(Milestone::Publish));

@@ -433,7 +433,8 @@ fn a_block_that_waits_since_every_clock_went_back_is_dropped_by_an_unattended_re
             (world.keepers.iter()).for_each(|it| it.set_clock_error(error));
         };
         world.come_to_rest();
-        set_clocks(&world, YEAR as i64);
+        // Within the day, or its closing would take the keepers there before they pause.
+        set_clocks(&world, 8 * 3_600_000);
         world.run_for(SECOND);
         world.keepers.iter_mut().for_each(Machine::pause);
         world.banks.resume();

@@ -103,9 +103,11 @@ fn a_seat_that_missed_a_rotation_takes_the_new_certificate_after_the_others() {
         let (mut plan, old) = (world.operator.plan(), world.anchor());
         world.have_approved(&mut plan).unwrap();
         let run = world.operator.begin(plan, None);
-        world.expect("it is recorded", |world| {
-            world.operator.has_passed(run, Milestone::Record)
-        });
+        // Tick by tick, since the certificate follows at once.
+        while !world.operator.has_passed(run, Milestone::Record) {
+            assert!(world.operator.is_busy(), "{}", world.describe());
+            world.step();
+        }
         world.machines[2].kill();
         world.expect("the others have the new certificate", |world| {
             (0..2).all(|place| world.machines[place].certificate.get() != old)
