@@ -26,7 +26,7 @@ def pay_signed(service):
     paid = service.as_bank("pay", "--from", "A", "--to", "B", "--amount", 1, "--currency", "EUR")
     assert paid.ok, paid
     service.paid += 1
-    return service.ask(f"/v1/transactions/{paid.json['seqno']}")[1]
+    return service.ask(f"/v1/transactions/{paid.json['results'][0]['seqno']}")[1]
 
 
 def formats(service):

@@ -236,14 +236,29 @@ fn with_orders() -> Leader {
             Time::from_millis(leader.time.millis() + 60_000),
         ),
     );
-    let required = Request::Changes(vec![Change::RequireSignatures(Signers::All)]);
-    let (required, seed) = (Instruction::new(required, false).unwrap(), Seed([0; 32]));
-    let order = SignedOrder::by(&operator, required.order(scope, times, &seed, None));
-    let required = Request::Instructed(required.signed(order, seed).unwrap().into());
-    assert_eq!(leader.ask(required), Reply::Changes(Ok(())));
+    let previous = Some(leader.executor.state().directory().orders_so_far());
+    for (request, seed, previous) in [
+        (
+            Request::Changes(vec![Change::RequireSignatures(Signers::All)]),
+            Seed([20; 32]),
+            previous,
+        ),
+        (
+            open([account("n3", "north", "EUR", 5)]),
+            Seed([21; 32]),
+            None,
+        ),
+    ] {
+        let asked = Instruction::new(request, false).unwrap();
+        let order = SignedOrder::by(&operator, asked.order(scope, times, &seed, previous));
+        let before = leader.executor.tip();
+        leader.ask(Request::Instructed(
+            asked.signed(order, seed).unwrap().into(),
+        ));
+        assert!(leader.executor.tip() > before);
+    }
     let hold = held(with_id("h", "n1", "s1", 10), 7000, None);
     for (number, (by, request)) in (1..).zip([
-        (&operator, open([account("n3", "north", "EUR", 5)])),
         (&north, pay("north", "gw-1", 1, &[payment("n1", "s1", 1)])),
         (&north, request("north", &[named("a", 2), hold], true)),
         (

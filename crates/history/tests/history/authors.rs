@@ -3,9 +3,11 @@
 use bytes::Bytes;
 use kedge_books::{item_of, parties};
 use kedge_history::Authors;
-use kedge_trust::{Fingerprint, Receipt, Seqno, leaf};
+use kedge_restore::{Audit, Error, Sources, audit};
+use kedge_trust::leaf::{self, Kind};
+use kedge_trust::{Fingerprint, Receipt, Seqno};
 
-use crate::fixture::{SIGNED, anchor, own_key, signer};
+use crate::fixture::{LAWLESS, Ledger, SIGNED, anchor, own_key, signer};
 
 fn author_of(leaf: &Bytes) -> Option<(Seqno, Fingerprint)> {
     static KEYS: std::sync::LazyLock<[(&str, Fingerprint); 2]> =
@@ -57,4 +59,38 @@ fn a_receipt_from_any_segment_proves_its_author() {
         assert_eq!(proved, author_of(leaf));
         assert_eq!(receipt.with_authorship(None), plain);
     }
+}
+
+fn audited(ledger: &Ledger) -> Result<Audit, Error> {
+    let sources = Sources::one(ledger.disk(|_| true));
+    audit(
+        None,
+        &sources,
+        &anchor(2),
+        (Seqno(1), None),
+        &Default::default(),
+    )
+}
+
+#[test]
+fn an_audit_counts_the_orders_and_names_the_first_transaction_that_lacks_one() {
+    let (sound, kind) = (audited(&SIGNED[0]).unwrap(), |it: &Bytes| {
+        leaf::kind(it).unwrap()
+    });
+    let read = &SIGNED[0].leaves[..sound.report.seqno.0 as usize];
+    let orders = read.iter().filter(|it| kind(it) == Kind::Order).count();
+    assert!(orders > 300 && sound.orders == orders as u64);
+
+    let required = LAWLESS
+        .leaves
+        .iter()
+        .rposition(|it| kind(it) == Kind::Change);
+    let mut later = LAWLESS.leaves[required.unwrap()..].iter();
+    let first = later.find(|it| parties(it).is_some_and(|it| it.sender == b"steady"));
+    let first = leaf::seqno(first.unwrap()).unwrap();
+    let why = audited(&LAWLESS).unwrap_err().to_string();
+    assert!(
+        why.contains(&format!("seqno {first}")) && why.contains("has no order"),
+        "{why}"
+    );
 }

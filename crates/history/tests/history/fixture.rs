@@ -8,8 +8,8 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use kedge_books::limits::MAX_ITEMS;
 use kedge_books::{
-    AccountChange, Batch, Change, Executor, Member, NewAccount, Payment, Request, Signer, Stamp,
-    State, parties,
+    AccountChange, Batch, Change, Executor, Member, NewAccount, Payment, Request, Signer, Signers,
+    Stamp, State, parties,
 };
 use kedge_history::{History, Page, Vetted};
 use kedge_restore::{EpochPlan, FirstSegment};
@@ -40,6 +40,9 @@ pub static BULKY: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(6));
 /// Two in which all but the steady bank sign, also some large requests. In the second no time passes.
 pub static SIGNED: LazyLock<[Ledger; 2]> =
     LazyLock::new(|| [7, 8].map(|seed| Ledger::upgraded_from(Format::V5, seed)));
+
+/// One in which the steady bank comes to be required to sign, and its leader books on regardless.
+pub static LAWLESS: LazyLock<Ledger> = LazyLock::new(|| Ledger::upgraded_from(Format::V5, 9));
 
 pub fn own_key(bank: &str) -> OwnKey {
     OwnKey::from_seed([bank.len() as u8 + bank.as_bytes()[0]; 32])
@@ -266,6 +269,11 @@ impl Ledger {
                         frozen: Some(round % 61 == 0),
                     };
                     writer.execute(epoch, Request::account_changes(vec![change]).unwrap());
+                }
+                if seed == 9 && round == 300 {
+                    let required = Change::RequireSignatures(Signers::Bank("steady".into()));
+                    writer.execute(epoch, Request::Changes(vec![required]));
+                    writer.executor.demand_signatures(Default::default());
                 }
                 if seed == 6 && round == 250 {
                     let bulky = Payment {
