@@ -116,7 +116,8 @@ pub enum Detail {
         items: u16,
         leaves: u16,
     },
-    /// The hashes of those items of the last order that left no transaction, such as repeats.
+    /// The hashes of those items of the last order that left no transaction, such as repeats. After an
+    /// order of changes, what that asked for.
     Omitted,
 }
 

@@ -7,7 +7,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kedge_books::{BlockHashes, Committed, Divergence, Executor, Reply, Request, Signer, Stamp};
+use kedge_books::{
+    Block, BlockHashes, Committed, Divergence, Executor, Reply, Request, Signatures, Signer, Stamp,
+};
 use kedge_protocol::Acknowledgement;
 use kedge_protocol::Refusal;
 use kedge_store::{Entry, EntryId, Index, Payload};
@@ -108,11 +110,30 @@ impl Machine {
         self.follow_hashed(entry, None)
     }
 
+    /// The same for an entry in a replica's own log, which was judged before it was stored. After a
+    /// restart, checking a whole segment's signatures again would take seconds.
+    pub fn follow_logged(&mut self, entry: &Entry) -> Result<(), Divergence> {
+        self.follow_by(entry, |executor, block| {
+            executor.replay_as(block, Signatures::Presumed)
+        })
+    }
+
     /// The same, with the `hashes` of its block if the caller has made them.
     pub fn follow_hashed(
         &mut self,
         entry: &Entry,
         hashes: Option<BlockHashes>,
+    ) -> Result<(), Divergence> {
+        self.follow_by(entry, |executor, block| match hashes {
+            Some(hashes) => executor.replay_ahead(hashes.of(block)),
+            None => executor.replay(block),
+        })
+    }
+
+    fn follow_by(
+        &mut self,
+        entry: &Entry,
+        replay: impl FnOnce(&mut Executor, &Block) -> Result<(), Divergence>,
     ) -> Result<(), Divergence> {
         let Some(offset) = self.offset(entry.id.index) else {
             return Ok(());
@@ -125,10 +146,8 @@ impl Machine {
             "entries are followed in order"
         );
         self.roll_back_to(offset);
-        match (entry.block(), hashes) {
-            (Some(block), Some(hashes)) => self.executor.replay_ahead(hashes.of(block))?,
-            (Some(block), None) => self.executor.replay(block)?,
-            (None, _) => {}
+        if let Some(block) = entry.block() {
+            replay(&mut self.executor, block)?;
         }
         self.executed.push_back(Executed {
             entry: entry.clone(),
@@ -185,9 +204,9 @@ impl Machine {
         }
     }
 
-    /// Commits the next entry, and acknowledges its requests.
+    /// Commits the next entry, and acknowledges its requests. A keeper has always followed it first.
     pub fn commit(&mut self, entry: &Entry) -> Result<Option<Committed>, Divergence> {
-        self.follow(entry)?;
+        self.follow_logged(entry)?;
         let executed = self
             .executed
             .pop_front()

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_api::query::ReadState;
-use kedge_books::{Block, Directory, Executor, Member, State, View};
+use kedge_books::{Block, Directory, Executor, Member, Signatures, State, View};
 use kedge_rules::rights::OwnDirectory;
 use kedge_tasks::{offload, watch};
 use kedge_trust::leaf::{self, Kind};
@@ -299,7 +299,8 @@ pub(super) fn replay(
     }
     {
         let mut executor = executor.write();
-        executor.replay(block).map_err(Setback::diverged)?;
+        // A mirror is sent only what the keepers have judged.
+        (executor.replay_as(block, Signatures::Presumed)).map_err(Setback::diverged)?;
         executor.commit();
     }
     if block.closes.is_some() {

@@ -2,7 +2,7 @@
 //! through a sealer. That is the only way to a manifest for which no evidence has been recorded yet,
 //! or of which no good copy is left.
 
-use kedge_books::{Block, Closing, Executor};
+use kedge_books::{Closing, Executor};
 use kedge_reader::{ProvenSegment, SegmentCopy};
 use kedge_store::{Cut, Entry, Head, Index, Manifest, Payload, Sealer};
 use kedge_trust::{Evidence, Seqno};
@@ -121,8 +121,8 @@ fn seal(
     Ok(cut.expect("a proved segment holds a transaction").evidence)
 }
 
-/// Takes the next entries as committed, and gives the cuts that they make. Hashing is most of the
-/// work and needs no state, so it is done ahead on every core.
+/// Takes the next entries as committed, and gives the cuts that they make. Hashes and signatures are
+/// most of the work and need no state, so they are done ahead on every core.
 pub(crate) fn commit_all<'a>(
     executor: &mut Executor,
     sealer: &mut Sealer,
@@ -131,12 +131,12 @@ pub(crate) fn commit_all<'a>(
 ) -> Result<Vec<Cut>, Error> {
     let (entries, mut cuts) = (Vec::from_iter(entries), Vec::new());
     let hashed = entries.chunks(HASHED_AHEAD).flat_map(|entries| {
-        let hash = |entry: &&'a Entry| entry.block().map(Block::hashed);
+        let hash = |entry: &&'a Entry| entry.block().map(|it| (it.hashed(), it.check_signatures()));
         entries.par_iter().map(hash).collect::<Vec<_>>()
     });
     for (entry, hashed) in entries.iter().zip(hashed) {
         let replayed = hashed
-            .map(|hashed| executor.replay_closing(hashed, closing))
+            .map(|(hashed, signatures)| executor.replay_closing(hashed, (closing, signatures)))
             .transpose();
         let replayed = replayed.map_err(|error| Error::diverged(error.seqno, error.detail))?;
         let committed = replayed.map(|()| executor.commit());

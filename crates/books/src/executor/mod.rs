@@ -69,6 +69,14 @@ pub enum Closing {
     Derived,
 }
 
+/// What a replay makes of the signatures of banks' orders. All else about an order is checked either way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signatures {
+    Checked,
+    /// They were checked before: on another thread, or when the block was first judged.
+    Presumed,
+}
+
 /// A block with all that executing it produced.
 #[derive(Clone, Debug)]
 pub struct Committed {
@@ -266,28 +274,31 @@ impl Executor {
     /// Executes another node's block, as uncommitted. Checks every order and outcome, the root in its
     /// header and where it closes a segment, but not who signed it. An error changes nothing.
     pub fn replay(&mut self, block: &Block) -> Result<(), Divergence> {
-        self.replay_with((block, Closing::Checked), block.is_large(), || {
-            block.hashed()
-        })
+        self.replay_as(block, Signatures::Checked)
+    }
+
+    pub fn replay_as(&mut self, block: &Block, signatures: Signatures) -> Result<(), Divergence> {
+        let checks = (Closing::Checked, signatures);
+        self.replay_with((block, checks), block.is_large(), || block.hashed())
     }
 
     /// [`Executor::replay`] for a block that was hashed ahead, on another thread.
     pub fn replay_ahead(&mut self, hashed: HashedBlock<'_>) -> Result<(), Divergence> {
-        self.replay_closing(hashed, Closing::Checked)
+        self.replay_closing(hashed, (Closing::Checked, Signatures::Checked))
     }
 
     /// The same, with a choice of what becomes of a block that is wrong about its segment's end.
     pub fn replay_closing(
         &mut self,
         hashed: HashedBlock<'_>,
-        closing: Closing,
+        checks: (Closing, Signatures),
     ) -> Result<(), Divergence> {
-        self.replay_with((hashed.block, closing), false, || hashed)
+        self.replay_with((hashed.block, checks), false, || hashed)
     }
 
     fn replay_with<'a>(
         &mut self,
-        (block, closing): (&'a Block, Closing),
+        (block, (closing, signatures)): (&'a Block, (Closing, Signatures)),
         at_once: bool,
         hash: impl FnOnce() -> HashedBlock<'a> + Send,
     ) -> Result<(), Divergence> {
@@ -297,11 +308,12 @@ impl Executor {
             .map_err(|_| diverges("the block's header is unreadable"))?;
         let time = block.stamp.map(|it| it.time).unwrap_or_default();
         let demands = Demands::of(&self.books.state, header.ledger, time);
-        let at_once = at_once || (demands.is_some() && block.is_laborious());
+        let at_once = at_once
+            || (demands.is_some() && signatures == Signatures::Checked && block.is_laborious());
         let check = || {
             demands
                 .as_ref()
-                .map_or(Ok(()), |it| orders::check(block, it))
+                .map_or(Ok(()), |it| orders::check(block, it, signatures))
         };
         // The count is unchecked as yet, and every leaf takes two bytes at least.
         let mut effects = self.journal((block.count as usize).min(block.records.len() / 2));

@@ -2,7 +2,7 @@
 
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::merkle::{CompactRange, Frontier, Nodes};
-use kedge_trust::{Authorship, Hash, OrderFault, OrderRecord, Seed, Seqno};
+use kedge_trust::{Authorship, Fingerprint, Hash, OrderFault, OrderRecord, Seed, Seqno};
 use rayon::prelude::*;
 
 use super::Demands;
@@ -10,6 +10,7 @@ use super::instruction::{Instructed, Instruction, instructed_by};
 use super::items::Item;
 use crate::block::Block;
 use crate::directory::Principal;
+use crate::executor::Signatures;
 use crate::record::ChangeRecord;
 use crate::stamp::Stamp;
 use crate::wire::{Malformed, Reader};
@@ -137,7 +138,7 @@ impl<'a> Recorded<'a> {
     }
 
     /// An intruder books one leg of a swap, and says that the other was a repeat.
-    fn check(&self, demands: &Demands) -> Result<(), String> {
+    fn check(&self, demands: &Demands, signatures: Signatures) -> Result<(), String> {
         let signed = &self.record.signed;
         if let Some(it) = self.instructed() {
             // What its leaves must be is seen by executing it.
@@ -148,7 +149,10 @@ impl<'a> Recorded<'a> {
             });
             return admitted.map(drop).map_err(|fault| fault.to_string());
         }
-        let author = signed.author().map_err(|fault| fault.to_string())?;
+        let author = match signatures {
+            Signatures::Checked => signed.author().map_err(|fault| fault.to_string())?,
+            Signatures::Presumed => Fingerprint::of_spki(&signed.signature.key),
+        };
         let role = (demands.admit(&signed.order, &author)).map_err(|fault| fault.to_string())?;
         let bank = match &role {
             Principal::Bank(bank) => Some(bank.as_bytes()),
@@ -193,7 +197,11 @@ pub(crate) fn instructed_at(block: &Block, seqno: Seqno) -> Result<Instructed, S
 }
 
 /// Says where a block has a leaf that its author did not sign and had to, or a false order.
-pub(crate) fn check(block: &Block, demands: &Demands) -> Result<(), (Seqno, String)> {
+pub(crate) fn check(
+    block: &Block,
+    demands: &Demands,
+    signatures: Signatures,
+) -> Result<(), (Seqno, String)> {
     // Keepers take an opening only from a recovery, and judge its changes and its evidence there.
     let first = block.records().next().and_then(leaf::kind);
     let is_opening = matches!(first, Some(Kind::Genesis | Kind::Endorsement));
@@ -233,8 +241,12 @@ pub(crate) fn check(block: &Block, demands: &Demands) -> Result<(), (Seqno, Stri
     let asked =
         (changes.iter().filter(|it| !is_opening || it.by.is_some())).map(|it| (&it.change, it.by));
     (demands.admit_unsigned_changes(asked)).map_err(|why| (block.first, why.to_string()))?;
-    let fault = |it: &Recorded<'_>| it.check(demands).err().map(|why| (it.seqno, why));
-    let first = match block.is_laborious() {
+    let fault = |it: &Recorded<'_>| {
+        it.check(demands, signatures)
+            .err()
+            .map(|why| (it.seqno, why))
+    };
+    let first = match signatures == Signatures::Checked && block.is_laborious() {
         true => orders.par_iter().find_map_first(fault),
         false => orders.iter().find_map(fault),
     };
@@ -242,6 +254,18 @@ pub(crate) fn check(block: &Block, demands: &Demands) -> Result<(), (Seqno, Stri
 }
 
 impl Block {
+    /// Checks its orders' signatures, which needs no state, and gives what is left for a replay to do.
+    pub fn check_signatures(&self) -> Signatures {
+        let verifies = |leaf: &[u8]| {
+            OrderRecord::read(leaf::body(leaf)).is_ok_and(|it| it.signed.author().is_ok())
+        };
+        let mut orders = (self.records()).filter(|it| leaf::kind(it) == Some(Kind::Order));
+        match orders.all(verifies) {
+            true => Signatures::Presumed,
+            false => Signatures::Checked,
+        }
+    }
+
     /// What shows the author of the transaction at `seqno`, if it was signed. `path_of` gives a leaf's
     /// inclusion proof in any tree that has this block.
     pub fn authorship(

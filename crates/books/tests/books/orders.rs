@@ -103,7 +103,11 @@ impl Service {
             ..BlockHeader::peek(&block.signature).unwrap()
         };
         block.signature = header.sign(&signer().key);
-        self.judge.clone().replay(&block).map_err(|it| it.detail)
+        let verdict = self.judge.clone().replay(&block);
+        // As a restore judges, with the signatures checked ahead.
+        let ahead = (self.judge.clone()).replay_as(&block, block.check_signatures());
+        assert_eq!(ahead, verdict);
+        verdict.map_err(|it| it.detail)
     }
 
     /// Who is shown by a receipt to have signed the transaction at `seqno` of `block`.

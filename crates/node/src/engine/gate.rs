@@ -281,9 +281,11 @@ impl Core {
                 BlockHeader::verify(&block.signature, &key)
                     .map_err(|error| (entry.id, error.to_string()))?;
             }
-            machine
-                .follow(entry)
-                .map_err(|divergence| (entry.id, divergence.to_string()))?;
+            let followed = match entry.id.index < next_index(previous) {
+                true => machine.follow_logged(entry),
+                false => machine.follow(entry),
+            };
+            followed.map_err(|divergence| (entry.id, divergence.to_string()))?;
         }
         Ok(())
     }

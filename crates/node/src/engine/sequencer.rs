@@ -263,7 +263,10 @@ fn execute_to(core: &Core, machine: &mut Machine, last: EntryId) -> Option<Tip> 
     if last.term != core.log.vote().candidacy.term {
         return None;
     }
-    if let Err(why) = entries.iter().try_for_each(|entry| machine.follow(entry)) {
+    if let Err(why) = entries
+        .iter()
+        .try_for_each(|entry| machine.follow_logged(entry))
+    {
         let what = format!("a committed block does not match this replica's state: {why}");
         core.end(Ending::Diverged(what));
         return None;
