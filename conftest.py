@@ -5,11 +5,21 @@ A fixture takes part by having a method `describe`.
 
 import re
 import shutil
+import time
 
 import pytest
 
 HAS_FAILED = pytest.StashKey[bool]()
 describers = {}
+# Seconds in a day, and those that nearly every test ends within.
+DAY, USUAL_TEST = 24 * 3600, 120
+
+
+@pytest.fixture(autouse=True)
+def after_midnight():
+    """A closing at midnight takes seqnos, on a ledger that a test may take to be quiet."""
+    if (left := DAY - time.time() % DAY) < USUAL_TEST:
+        time.sleep(left)
 
 
 @pytest.fixture

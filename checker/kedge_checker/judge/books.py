@@ -156,7 +156,8 @@ class Books:
 
     def may_prove(self, caller: str, transaction: Json) -> bool:
         is_own_change = self._banks_changed.get(transaction["seqno"]) == caller
-        return is_own_change or self.may_read(caller, transaction)
+        is_public = transaction["kind"] == "day_closed"
+        return is_own_change or is_public or self.may_read(caller, transaction)
 
     def is_on_page(self, caller: str, transaction: Json) -> bool:
         """Unless it asks for holds, a bank is shown only those that moved its money."""

@@ -454,7 +454,7 @@ impl Directory {
             Change::AllowUnsigned { bank } => self.set_must_sign(bank, false),
             Change::DayEnds(rule) => self.set_day_rule(rule),
             Change::PostponeDay { date, until } => self.postpone_day(*date, *until),
-            Change::CloseDay { date } => Ok(self.close_day(*date)),
+            Change::CloseDay { date } => self.close_day(*date),
             Change::SnapshotEvery(0) => Err("snapshot_every must be at least 1".to_owned()),
             Change::SnapshotEvery(every) => {
                 Ok(std::mem::replace(&mut self.snapshot_every, *every) != *every)

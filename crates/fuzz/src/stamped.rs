@@ -3,7 +3,10 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use kedge_books::{Block, Executor, PieceId, Request, Shadow, Stamp, State, Transaction, parties};
+use kedge_books::{
+    Block, Change, ClosedDay, DayRule, Executor, PieceId, Request, Shadow, Stamp, State,
+    Transaction, parties,
+};
 use kedge_trust::merkle::Frontier;
 use kedge_trust::{Term, Time};
 
@@ -30,7 +33,17 @@ impl Stamped {
         let before = executor.state().clone();
         let (mut shadow, mut blocks) = (Shadow::new(before.clone()), Vec::new());
         let upgrade = Request::Upgrade(kedge_trust::Format::NEWEST, SAMPLE.chain.links().to_vec());
-        for (number, request) in (1..).zip([upgrade].into_iter().chain(messages::requests())) {
+        // The second of these comes after the new end of the day, and so begins with a closing.
+        let rule = DayRule {
+            minute: 1,
+            ..DayRule::default()
+        };
+        let days = [rule, DayRule::default()].map(|it| Request::Changes(vec![Change::DayEnds(it)]));
+        let requests = [upgrade]
+            .into_iter()
+            .chain(messages::requests())
+            .chain(days);
+        for (number, request) in (1..).zip(requests) {
             let stamp = Stamp {
                 time: Time::from_millis(1_800_000_000_000 + u64::from(number)),
                 secret: [number; 32],
@@ -65,6 +78,8 @@ pub fn leaf(input: &[u8]) {
     kedge_books::IdEntry::in_leaf(input).for_each(|entry| _ = entry.key());
     kedge_books::hold_parties(input);
     kedge_books::mention(input);
+    kedge_books::closes_for(input, Some("bank01"));
+    _ = ClosedDay::of(&[input]);
     if let Ok(transaction) = Transaction::decode(input) {
         assert_eq!(Some(transaction.seqno), kedge_trust::leaf::seqno(input));
         let shown = transaction

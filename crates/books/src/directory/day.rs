@@ -57,9 +57,12 @@ impl Directory {
         Ok(until > end)
     }
 
-    pub(super) fn close_day(&mut self, date: Date) -> bool {
+    pub(super) fn close_day(&mut self, date: Date) -> Result<bool, String> {
+        if date.next() == date {
+            return Err(format!("no date follows {date}"));
+        }
         let is_news = self.schedule.closed < Some(date);
         self.schedule.closed = self.schedule.closed.max(Some(date));
-        is_news
+        Ok(is_news)
     }
 }

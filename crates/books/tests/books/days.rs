@@ -377,6 +377,13 @@ fn a_leap_to_the_end_of_time_closes_one_day() {
     }
     assert_eq!(checked_closings(&leader).len(), 1);
     assert_eq!(leader.executor.next_closing(), None);
+    for _ in 0..5 {
+        let date = today(&leader).0;
+        let is_closed = change(&mut leader, Change::CloseDay { date }).is_ok();
+        leader.commit(&[]);
+        assert_eq!(today(&leader).0 > date, is_closed);
+    }
+    assert_eq!(today(&leader).0, date("9999-12-31"));
 }
 
 #[test]

@@ -279,6 +279,30 @@ fn with_orders() -> Leader {
     leader
 }
 
+/// Each change about the business day, and two closings with totals, an open hold and an upgrade's openings.
+fn with_days() -> Leader {
+    let mut leader = with_holds();
+    leader.ask(Request::Upgrade(Format::V5, Vec::new()));
+    let (date, until) = leader.executor.committed().day().unwrap();
+    let rule = DayRule {
+        minute: 18 * 60,
+        zone: "Europe/Berlin".into(),
+        posix: "CET-1CEST,M3.5.0,M10.5.0/3".into(),
+    };
+    leader.ask(Request::Changes(vec![
+        Change::DayEnds(rule),
+        Change::PostponeDay { date, until },
+    ]));
+    leader.ask(pay("north", "gw-2", 1, &[payment("n1", "s1", 7)]));
+    leader.time = until;
+    leader.ask(pay("south", "gw-2", 1, &[payment("s1", "n2", 3)]));
+    leader.ask(Request::Changes(vec![Change::CloseDay {
+        date: date.next(),
+    }]));
+    leader.ask(pay("north", "gw-2", 2, &[payment("n2", "s1", 1)]));
+    leader
+}
+
 pub fn encoded(block: &Block) -> Vec<u8> {
     let mut bytes = Vec::new();
     block.encode(&mut bytes);
@@ -321,6 +345,7 @@ fn the_same_requests_still_give_the_golden_bytes() {
         (with_ids(), "v4/"),
         (with_holds(), "v4/holds/"),
         (with_orders(), "v5/"),
+        (with_days(), "v5/days/"),
         // A real service wrote these. They have every change that format 4 adds but `HandedOver`.
         (replayed("v4/keepers/"), "v4/keepers/"),
     ] {
@@ -384,9 +409,18 @@ fn check_bytes(mut leader: Leader, folder: &str) {
 
 #[test]
 fn the_golden_files_open_and_agree_with_each_other() {
-    ["", "v2/", "v3/", "v4/", "v4/holds/", "v4/keepers/", "v5/"]
-        .into_iter()
-        .for_each(open_files);
+    [
+        "",
+        "v2/",
+        "v3/",
+        "v4/",
+        "v4/holds/",
+        "v4/keepers/",
+        "v5/",
+        "v5/days/",
+    ]
+    .into_iter()
+    .for_each(open_files);
 }
 
 fn open_files(folder: &str) {
