@@ -72,17 +72,23 @@ def exchange(cluster, caller, path, body):
     return status, content_type.split(";")[0], reply
 
 
+def close_day(program, cluster):
+    command = [program, "--json", "day", "close", "--dir", cluster.home]
+    return json.loads(subprocess.check_output(command))["closed"]
+
+
 def test_the_description_is_valid_openapi(description):
     validate(description)
 
 
-def test_every_real_reply_is_as_described(cluster, description):
+def test_every_real_reply_is_as_described(program, cluster, description):
     cluster.do("recover")
     with cluster.client("banks/bank01") as bank:
         (paid,) = bank.channel("first").pay([Payment(PAYER, PAYEE, 1, "EUR")])
         identity = bank.status()["fingerprint"]
     values = {"id": segment(PAYER), "channel": "gw", "seqno": paid.seqno, "epoch": 1}
     values["from"] = values["key"] = identity
+    values["date"] = close_day(program, cluster)
     operations = [
         (method, route, operation)
         for route, methods in description["paths"].items()
@@ -121,10 +127,14 @@ def test_every_real_reply_is_as_described(cluster, description):
         "payment",
         "hold",
         "endorsement",
+        "position",
+        "day_closed",
     }
 
 
-def test_a_generated_client_calls_every_endpoint(cluster, description, tmp_path, monkeypatch):
+def test_a_generated_client_calls_every_endpoint(
+    program, cluster, description, tmp_path, monkeypatch
+):
     (tmp_path / "openapi.json").write_text(json.dumps(description))
     (tmp_path / "settings.json").write_text('{"post_hooks": []}')
     flags = "--path openapi.json --config settings.json --meta none --output-path generated"
@@ -137,6 +147,7 @@ def test_a_generated_client_calls_every_endpoint(cluster, description, tmp_path,
         assert [each["seqno"] for each in bank.transactions(reference="invoice 7")] == [paid.seqno]
         (named,) = bank.pay([Payment(PAYER, PAYEE, 2, "EUR", id="paid")])
     values = {"channel": "gw", "seqno": paid.seqno, "epoch": 1, "key": "0" * 64}
+    values["date"] = close_day(program, cluster)
     ids = {
         "/v1/accounts/{id}": PAYER,
         "/v1/payments/{id}": "paid",
