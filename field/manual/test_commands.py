@@ -38,9 +38,10 @@ PAYING, FILES, READING, HOLDS, ISO, FOLLOWING, RECONCILING = (
     f"docs/bank/{name}.md"
     for name in ("paying", "files", "reading", "holds", "iso20022", "following", "reconciling")
 )
+GATEWAY = "docs/bank/gateway.md"
 HOSTING, AUDITING, HTTP = "docs/hosting-a-keeper.md", "docs/auditing.md", "docs/reference/http.md"
 OPERATORS = [HOSTING, SETUP, APPROVALS, RUNNING, AUDITING, DISASTER, LAST_RESORT, RECONCILING]
-BANKS = [PAYING, FILES, READING, HOLDS, ISO, HTTP, FOLLOWING]
+BANKS = [PAYING, FILES, READING, HOLDS, GATEWAY, ISO, HTTP, FOLLOWING]
 # They need no service but their own.
 ALONE = ["README.md", "docs/maintainer/local.md", "docs/business-day.md"]
 MACHINES = "Add, replace or remove machines"
@@ -202,7 +203,7 @@ def test_a_bank_pays_and_reads(site, reader):
     paid = kedge("payment", "--dir", trial, "--as", "bank01", "invoice-8")
     url = json.loads((trial / "cluster.json").read_text())["nodes"][0]["url"]
     reader.variables = {"SEQNO": str(paid.json["seqno"]), "URL": url}
-    reader.places = {"127.0.0.1:20022": f"127.0.0.1:{free_port()}"}
+    reader.places = {f"127.0.0.1:{port}": f"127.0.0.1:{free_port()}" for port in (20021, 20022)}
     for page in BANKS[1:]:
         reader.do(page)
     urls = site.dir / "replicas.txt"
