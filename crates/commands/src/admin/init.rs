@@ -219,12 +219,7 @@ pub fn admissions(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Ve
     changes.extend(cluster.recover_after.map(|it| it.change()));
     changes.extend(cluster.day_ends());
     changes.extend(cluster.credit_caps.iter().flatten().map(|it| it.change()));
-    changes.extend(
-        cluster
-            .unsigned
-            .iter()
-            .flat_map(|it| it.at_first(&cluster.banks)),
-    );
+    changes.extend((cluster.unsigned.clone().unwrap_or_default()).at_first(&cluster.banks));
     Ok(changes)
 }
 
