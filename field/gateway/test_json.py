@@ -37,6 +37,7 @@ def pay(gateway, *payments, **more):
 
 def test_a_bank_pays_decides_cancels_and_reads_through_a_recovery(site):
     service = add_payee(site.service(), limit=1000)
+    service.operate("policy", "--require-signatures", "all")
     payer, payee = (Gateway(site, service, bank, agents=None) for bank in ("bank", "other"))
     first = pay(payer, payment("rent", 100), hold("car", 20), hold("boat", 30))
     assert statuses(first) == ["settled", "held", "held"]

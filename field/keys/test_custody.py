@@ -10,49 +10,18 @@ import pytest
 
 from rigs.operators import APPROVALS, code, kept
 from rigs.service import expect, kedge, program, require
+from rigs.tokens import KINDS, SOFTHSM, move_to_token, new_key, new_token, plug_in_token, run
 
-SOFTHSM = "/usr/lib/softhsm/libsofthsm2.so"
-PIN, PASSPHRASE = "4711", " grüne Tür "
-KINDS = {
-    **{curve: ["EC", "-pkeyopt", f"group:{curve}"] for curve in ("P-256", "P-384", "P-521")},
-    "Ed25519": ["ed25519"],
-    "RSA": ["RSA"],
-}
-
-
-def run(*words):
-    done = subprocess.run(list(map(str, words)), capture_output=True, text=True, check=False)
-    require(done.returncode == 0, f"{words}: {done.stdout} {done.stderr}")
+PASSPHRASE = " grüne Tür "
 
 
 @pytest.fixture(autouse=True)
 def home(site, monkeypatch):
     """The operator's own machine, with an empty token."""
-    (site.dir / "tokens").mkdir()
-    monkeypatch.chdir(site.dir)
+    plug_in_token(site, monkeypatch)
     monkeypatch.setenv("HOME", str(site.dir))
-    monkeypatch.setenv("SOFTHSM2_CONF", str(site.dir / "softhsm2.conf"))
-    Path("softhsm2.conf").write_text(f"directories.tokendir = {site.dir / 'tokens'}\n")
-    Path("pin").write_text(PIN + "\n")
     Path("passphrase").write_bytes(PASSPHRASE.encode() + b"\r\n")
     Path("wrong").write_text("0000")
-    new_token("ops")
-
-
-def new_token(label):
-    run("softhsm2-util", "--init-token", "--free", "--label", label, "--pin", PIN, "--so-pin", PIN)
-
-
-def new_key(name, kind="P-256"):
-    run("openssl", "genpkey", "-algorithm", *KINDS[kind], "-out", f"{name}.key")
-    run("openssl", "req", "-x509", "-key", f"{name}.key", "-subj", "/CN=op", "-out", f"{name}.pem")
-
-
-def move_to_token(name):
-    label = Path(name).name
-    place = ["--token", "ops", "--pin", PIN, "--label", label, "--id", label.encode().hex()]
-    run("softhsm2-util", "--import", f"{name}.key", *place)
-    Path(f"{name}.key").unlink()
 
 
 def encrypt(name, *how):

@@ -130,6 +130,10 @@ class Gateway:
         self.start()
 
     def call(self, path, body=None, headers=None):
+        status, reply = self.fetch(path, body, headers)
+        return status, ElementTree.fromstring(reply)
+
+    def fetch(self, path, body=None, headers=None):
         address = {"host": "127.0.0.1", "port": self.port, "timeout": 2 * LONG}
         if self.tls:
             connection = http.client.HTTPSConnection(**address, context=self.tls)
@@ -138,7 +142,7 @@ class Gateway:
         with closing(connection):
             connection.request("GET" if body is None else "POST", path, body, headers or {})
             reply = connection.getresponse()
-            return reply.status, ElementTree.fromstring(reply.read())
+            return reply.status, reply.read()
 
     def post(self, message, **headers):
         body = message.encode() if isinstance(message, str) else message
