@@ -7,6 +7,7 @@ from datetime import UTC, datetime, timedelta
 from kedge import Decision, Hold, Payment, PaymentName
 from kedge.verifier import Anchor, Rejected, verify_receipt
 from rigs.bank_programs import Desk
+from rigs.clocks import clocks_off_by
 from rigs.descriptions import apply, description, edit
 from rigs.iso20022 import Gateway
 from rigs.operators import change, code
@@ -102,6 +103,19 @@ def test_a_receipt_shows_its_author_after_his_key_is_revoked_and_the_service_rec
     for at in random.Random(0).sample(range(start, len(fresh)), 60):
         changed = fresh[:at] + bytes([fresh[at] ^ 1 << at % 8]) + fresh[at + 1 :]
         assert author(service, changed) == "receipt_invalid", at
+
+
+def test_a_ledger_whose_time_has_leapt_takes_orders_that_are_dated_by_it(site):
+    with clocks_off_by("+2h"):
+        service = site.service()
+    desk = Desk(service, site.dir / "desk")
+    assert desk.run(*PAY, "--id", "exempt").ok
+    service.operate("policy", "--require-signatures", "all")
+    assert code(desk.run(*PAY, "--id", "command")) == "order_untimely"
+    assert desk.run(*PAY, "--id", "command", "--sign-ahead", 7200).ok
+    with desk.client(sign_ahead=7200) as bank:
+        assert bank.pay([Payment("A", "B", 1, "EUR", id="python")])[0].settled
+    service.operate("policy", "--allow-unsigned", "bank", "--sign-ahead", 7200)
 
 
 def test_a_new_service_requires_signatures_and_two_operators_unless_it_is_told_otherwise(site):

@@ -29,7 +29,7 @@ A *signed order* is the CBOR array of those nine fields, the key as a DER `Subje
 Salt *i* is the first 16 bytes of the SHA-256 of the seed and *i* (2 bytes, big-endian).
 
 A request carries the two in the headers `Kedge-Order` and `Kedge-Seed`, in base64url. Its body stays as it is. A certificate gives its scope by `urn:kedge:import:HASH`
-and `urn:kedge:drill`, under its own signature. Under an older one, a client takes the scope from the verified chain, once, and keeps it.
+and `urn:kedge:drill`, under its own signature. Under an older one, a client takes the scope from the first replica, and keeps it while it runs ([why](signing-clients.md)).
 
 Clients should give an order 30 minutes. An intruder can leave the ledger's time ten minutes ahead, and orders must outlast that.
 A bank may sign an id again for `forget_ids_after` less 70 minutes.
@@ -143,4 +143,4 @@ It has [a page of its own](business-day.md). It takes kinds 16 and 17, changes 4
 | Evidence and runs | Keepers' signatures in the log | Waiting for the keeper's own: one that has restarted or merged since can no longer make them, and the committed block would stop every payment |
 | Time zones | A POSIX rule in the ledger, which operators change when the law does | Each machine's tables, which differ |
 
-**Limits.** While the ledger's time is over half an hour from a bank's clock, its orders are refused: it must then sign by the ledger's time, on its own decision. A return's original is still the leader's word.
+**Limits.** While the ledger's time is over half an hour from a bank's clock, its orders are refused: it must then sign by the ledger's time, on its own decision (`--sign-ahead`). A return's original is still the leader's word.

@@ -83,6 +83,10 @@ class Client(ById):
     but nothing proves what a mirror says: turn it on only for a reader that acts on nothing
     (journal/bugs/balances-from-a-lying-mirror.md).
 
+    It signs each write with `key`, dated `sign_ahead` seconds ahead of this machine's clock. Set
+    that only if the operators say that the ledger's time has leapt, since an intruder can keep such
+    an order until its ids are forgotten (journal/decisions/signing-clients.md).
+
     `timeout` bounds the silence of one node, and `patience` the retries of one call, in seconds.
     """
 
@@ -99,6 +103,7 @@ class Client(ById):
         follow: Literal["lossless", "approved"] | None = None,
         sync_checkpoints: bool = False,
         trust_mirrors: bool = False,
+        sign_ahead: int = 0,
     ) -> None:
         if not urls:
             raise ValueError("give the URL of at least one node")
@@ -115,7 +120,7 @@ class Client(ById):
         weakref.finalize(self, self._trust.folder.close)
         self._patience = patience
         self._places = Places()
-        self._author = Author(credentials.key, self._trust.folder)
+        self._author = Author(credentials.key, self._trust.folder, int(sign_ahead))
 
     def __enter__(self) -> Self:
         return self

@@ -370,7 +370,10 @@ pub(super) fn respond(
         }
         Reply::OrderRefused(fault, now) => {
             let mut error = ApiError::new(fault.code(), fault.to_string());
-            error.0.now = (fault.code() == Code::OrderUntimely).then(|| now.into());
+            if fault.code() == Code::OrderUntimely {
+                error.0.message += &format!(". The ledger's time is {now}");
+                error.0.now = Some(now.into());
+            }
             Err(error)
         }
         Reply::TurnedBack(why) => Err(why.into()),

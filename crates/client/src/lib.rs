@@ -114,6 +114,12 @@ pub struct Settings {
     /// It signs each handshake and each write, and may block. Every write is one order, so send single
     /// payments through a [`Batcher`].
     pub hardware_key: Option<Arc<dyn SigningKey>>,
+    /// Date orders this many seconds ahead of this machine's clock, or behind it if negative.
+    ///
+    /// That gets them taken by a ledger whose time has leapt. It is 0, and never follows a replica's word,
+    /// because an intruder can keep an order that is dated ahead until its ids are forgotten. Set it only
+    /// on the operators' word (journal/decisions/signing-clients.md).
+    pub sign_ahead: i64,
     /// How long a call goes on trying. With zero, it makes one attempt.
     pub patience: Duration,
     /// Call a follower rather than the leader: the one of this number among those that work,
@@ -151,6 +157,7 @@ impl Settings {
             certificate: certificate.into(),
             key: key.into(),
             hardware_key: None,
+            sign_ahead: 0,
             patience: Duration::from_secs(60),
             follower: None,
             trusts_mirrors: false,
@@ -165,6 +172,7 @@ pub struct Client {
     places: Arc<Mutex<Places>>,
     _last_save: Arc<LastSave>,
     patience: Duration,
+    sign_ahead: i64,
     is_forced: bool,
     /// Whether its writes take no precondition, and so can alter nothing.
     only_restates: bool,
@@ -180,6 +188,7 @@ impl Client {
             route: Arc::new(route),
             places: Arc::default(),
             patience: settings.patience,
+            sign_ahead: settings.sign_ahead,
             is_forced: false,
             only_restates: false,
             trusts_mirrors: settings.trusts_mirrors,

@@ -109,7 +109,11 @@ impl Client {
             return Ok(());
         };
         signer.scope = self.scope(era, signer.scope)?;
-        let signed = Time::from(SystemTime::now());
+        let (now, ahead) = (
+            Time::from(SystemTime::now()),
+            self.sign_ahead.saturating_mul(1000),
+        );
+        let signed = Time::from_millis(now.millis().saturating_add_signed(ahead));
         if !asked.works_once()
             && (write.order.as_ref()).is_some_and(|it| it.will_do(&signer, signed))
         {

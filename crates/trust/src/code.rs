@@ -48,7 +48,7 @@ pub enum Code {
     OrderElsewhere,
     /// (403) The order has expired, or is dated far ahead of the ledger's time, which is in
     /// `error.now`. This attempt applied nothing. Check the signer's clock, and sign the request
-    /// again.
+    /// again. If the operators say that the ledger's time is wrong, give `--sign-ahead`.
     OrderUntimely,
     /// (404) It does not exist, or is not the caller's. From a recovery: add the running replica
     /// that it names to `operator.toml`.

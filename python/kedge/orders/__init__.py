@@ -41,8 +41,8 @@ class Order:
 class Author:
     """Signs for one client. `why_not` says what last kept it from that."""
 
-    def __init__(self, key: Path, folder: Folder) -> None:
-        self._path, self._folder = key, folder
+    def __init__(self, key: Path, folder: Folder, ahead: int) -> None:
+        self._path, self._folder, self._ahead = key, folder, ahead
         self._scope: tuple[int, Scope] | None = None
         self._key: tuple[Link, bytes] | None = None
         self.why_not = ""
@@ -58,7 +58,7 @@ class Author:
         if not (on.is_replica and on.signer):
             return None
         signer = replace(on.signer, scope=self._scope_for(on.era, on.signer.scope))
-        now = time.time_ns() // 1_000_000
+        now = time.time_ns() // 1_000_000 + 1000 * self._ahead
         last = last if last and not last.works_once else None
         if last and last.signer == signer and 0 <= now - last.signed < RENEWED_AFTER:
             return last

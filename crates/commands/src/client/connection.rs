@@ -66,6 +66,14 @@ pub struct Connection {
     /// A token is opened once, however many clients a command makes.
     #[arg(skip)]
     hardware_key: OnceLock<Option<Arc<dyn SigningKey>>>,
+    /// Date your signature this far ahead, if the operators say that the ledger's time has leapt
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        default_value_t = 0,
+        allow_negative_numbers = true
+    )]
+    sign_ahead: i64,
     /// Give up after this many seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     timeout: u32,
@@ -107,6 +115,7 @@ impl Connection {
             (self.hardware_key).get_or_init(|| opened.map(|(key, _)| Arc::new(key) as _));
         }
         settings.hardware_key = self.hardware_key.get().cloned().flatten();
+        settings.sign_ahead = self.sign_ahead;
         settings.trusts_mirrors = self.trust_mirrors;
         settings.patience = Duration::from_secs(self.timeout.into());
         Ok(settings)
