@@ -28,7 +28,7 @@ An author signs this [statement](../../docs/formats/succession.md#statements), w
 A *signed order* is the CBOR array of those nine fields, the key as a DER `SubjectPublicKeyInfo`, and the signature. The author also draws a *seed* of 32 random bytes.
 Salt *i* is the first 16 bytes of the SHA-256 of the seed and *i* (2 bytes, big-endian).
 
-A request carries the two in the headers `Kedge-Order` and `Kedge-Seed`, in base64url. Its body stays as it is. A certificate gives its scope by `urn:kedge:import:HASH`
+A request carries the two in the headers `Kedge-Order` and `Kedge-Seed`, in base64url. Its body stays as it is. A certificate gives its scope by `urn:kedge:import:HASH` or `urn:kedge:import:none`,
 and `urn:kedge:drill`, under its own signature. Under an older one, a client takes the scope from the first replica, and keeps it while it runs ([why](signing-clients.md)).
 
 Clients should give an order 30 minutes. An intruder can leave the ledger's time ten minutes ahead, and orders must outlast that.
@@ -67,7 +67,7 @@ A block does not execute, on followers and keepers alike, unless:
 4. Every other leaf of a bank's is an expiry, or of a bank that need not sign.
 5. No bank's leaf follows a change of the directory.
 
-A replay of sealed segments and a tally pass over both kinds. `audit` is to check them.
+A replay of sealed segments and a tally pass over both kinds. `audit` checks them.
 
 Two answers differ for a signed request. A late decision's expiry is written before the order, so it is answered as a repeat. And an atomic decision fails if only some of its holds have ended already.
 `was_settled` is not signed, since no leaf records it. So until a decider has acknowledged a loss, an intruder can apply its fresh confirmation to an overdue hold.
@@ -78,7 +78,7 @@ Two answers differ for a signed request. A late decision's expiry is written bef
 [order-leaf, [hash, ...], index, salt, [hash, ...]]
 ```
 
-This *authorship* goes in a receipt's unprotected header −70003, and only for a caller who asks, since released verifiers refuse any further header. It has the order's whole leaf; that leaf's path up to a hash in the
+This *authorship* goes in a receipt's unprotected header −70003, and only for a caller who asks by `Kedge-Authorship`, since released verifiers refuse any further header. It has the order's whole leaf; that leaf's path up to a hash in the
 transaction's own path; and the item's index, salt and path to the root. The transaction must be among the order's leaves, and its item is made from its leaf.
 
 An earlier leaf always lies under a left sibling, and those are the same in every tree. So a sidecar proves the order with the payment, and a retired key can name no other author.
