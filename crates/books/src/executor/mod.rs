@@ -450,6 +450,13 @@ impl Executor {
         Arc::make_mut(&mut self.books.state.directory).signing = Some(signing);
     }
 
+    /// Takes any order of changes from here on as new and current, as a false leader's program would.
+    #[cfg(feature = "faults")]
+    pub fn forget_orders(&mut self) {
+        let directory = Arc::make_mut(&mut self.books.state.directory);
+        (directory.sequence, directory.versions) = Default::default();
+    }
+
     fn journal(&mut self, payments: usize) -> Effects {
         #[cfg_attr(not(feature = "faults"), expect(unused_mut))]
         let mut effects = Effects::begin(&self.books.state, payments);

@@ -3,17 +3,18 @@
 //! They reach every machine whatever the partition, and accept any identity. So a deposed leader or
 //! a replaced service that still answers is found out.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_api::query::{Answer, HistoryQuery, Query, StateQuery};
 use kedge_api::service::Service;
 use kedge_books::{
-    Batch, Change, Detail, NewAccount, OfferedOrder, Payment, Principal, RecordedPayment, Reply,
-    Request, Signers, Transaction,
+    Batch, Change, Detail, Instruction, NewAccount, OfferedOrder, Payment, Precondition, Principal,
+    RecordedPayment, Reply, Request, Signers, Transaction, TurnedBack,
 };
 use kedge_node::replica::Replica;
-use kedge_protocol::{Refusal, Submission};
+use kedge_protocol::{Acknowledgement, Refusal, Submission};
 use kedge_trust::{
     Code, Fingerprint, Hash, Order, OrderFault, OwnKey, Seed, Seqno, SignedOrder, Time,
 };
@@ -24,7 +25,7 @@ use rand::{Rng, SeedableRng};
 use crate::dealers::Dealers;
 use crate::record::Record;
 use crate::tellers::Tellers;
-use crate::world::{BEGINNING, Machine, Outcome, Task};
+use crate::world::{BEGINNING, Machine, OPERATOR, Outcome, Task};
 
 pub const BANKS: u8 = 3;
 const ACCOUNTS: u8 = 12;
@@ -54,30 +55,82 @@ pub fn admissions() -> impl Iterator<Item = Change> {
     })
 }
 
-/// The key with which a bank signs. The first bank has none.
-fn signing_key(bank: u8) -> Option<OwnKey> {
-    (bank > 0).then(|| OwnKey::from_seed([60 + bank; 32]))
+/// The key with which a bank signs.
+pub fn signing_key(bank: u8) -> OwnKey {
+    OwnKey::from_seed([60 + bank; 32])
 }
 
-/// Lists those keys, and requires their banks to use them.
-pub fn signatures() -> impl Iterator<Item = Change> {
+/// The same for the operator, where all must sign.
+pub fn operators_pen() -> OwnKey {
+    let [first, _] = crate::world::approvers();
+    first
+}
+
+/// Lists the keys of those who sign, and requires them to. Unless `all_sign`, the first bank and the
+/// operator do not.
+pub fn signatures(all_sign: bool) -> impl Iterator<Item = Change> {
     let of_bank = |bank| {
-        let (name, key) = (bank_name(bank), signing_key(bank)?.fingerprint());
+        let (name, key) = (bank_name(bank), signing_key(bank).fingerprint());
         let required = Change::RequireSignatures(Signers::Bank(name.clone()));
-        Some([Change::AddBank { name, key }, required])
+        [Change::AddBank { name, key }, required]
     };
-    (0..BANKS).filter_map(of_bank).flatten()
+    let key = operators_pen().fingerprint();
+    let all = [
+        Change::AddOperator { key },
+        Change::RequireSignatures(Signers::All),
+    ];
+    let banks = (u8::from(!all_sign)..BANKS).flat_map(of_bank);
+    banks.chain(all.into_iter().filter(move |_| all_sign))
 }
 
-/// How the banks send their requests.
+/// How the banks and the operator send their requests.
 #[derive(Clone, Copy, Default)]
 pub struct Pen {
     /// Whether the ledger began with [`signatures`].
     pub signs: bool,
+    pub all_sign: bool,
     now: Duration,
 }
 
 impl Pen {
+    fn key_of(self, bank: u8) -> Option<OwnKey> {
+        (self.signs && (bank > 0 || self.all_sign)).then(|| signing_key(bank))
+    }
+
+    /// Sends an operator's request. If it is signed, it is sent until it is no longer turned back.
+    pub async fn instruct(
+        self,
+        replica: Arc<Replica>,
+        request: Request,
+        precondition: Option<Precondition>,
+    ) -> Result<Acknowledgement, Refusal> {
+        thread_local!(static ORDERS: Cell<u64> = const { Cell::new(0) });
+        if !self.all_sign {
+            return replica.submit_with(OPERATOR, request, precondition).await;
+        }
+        let scope = replica.scope().ok_or_else(Refusal::no_leader)?;
+        let what = Instruction::new(request.clone(), true).unwrap();
+        let (mut time, mut previous) = (BEGINNING + self.now.as_millis() as u64, None);
+        let mut submission = Submission::new(OPERATOR, request);
+        loop {
+            let times = [time, time + Order::LONGEST_LIFE].map(Time::from_millis);
+            let seed = Seed(Hash::sha256(&ORDERS.replace(ORDERS.get() + 1).to_le_bytes()).0);
+            let order = what.order(scope, times.into(), &seed, previous);
+            let order = SignedOrder::by(&operators_pen(), order);
+            submission.order = Some(OfferedOrder::of(&order, &seed));
+            let done = replica.submit_as(submission.clone()).await?;
+            match done.reply {
+                Reply::OrderRefused(OrderFault::Early | OrderFault::Expired, now) => {
+                    time = now.millis()
+                }
+                Reply::OrderTurnedBack(TurnedBack::Stale(it) | TurnedBack::Overtaken(it), hash) => {
+                    (submission.precondition, previous) = (Some(it), Some(hash))
+                }
+                _ => return Ok(done),
+            }
+        }
+    }
+
     /// Where the ledger's time is far from the true one, the bank signs again by the ledger's.
     pub async fn submit(
         self,
@@ -86,7 +139,7 @@ impl Pen {
         request: Request,
     ) -> Result<Reply, Refusal> {
         let unsigned = Submission::new(bank_key(bank), request);
-        let Some(key) = signing_key(bank).filter(|_| self.signs) else {
+        let Some(key) = self.key_of(bank) else {
             return Ok(replica.submit_as(unsigned).await?.reply);
         };
         let scope = replica.scope().ok_or_else(Refusal::no_leader)?;
@@ -111,7 +164,7 @@ impl Pen {
     /// Checks that all which a signing bank has sent, and nothing else of the banks', is listed as signed.
     pub fn check(self, ledger: &[Transaction]) {
         let bank_of = |name: &str| (0..BANKS).find(|it| bank_name(*it) == name);
-        let keys = Vec::from_iter((0..BANKS).map(|it| Some(signing_key(it)?.fingerprint())));
+        let keys = Vec::from_iter((0..BANKS).map(|it| Some(self.key_of(it)?.fingerprint())));
         for transaction in ledger {
             let sender = match &transaction.detail {
                 Detail::Payment(it) | Detail::Hold(it) if it.held_at.is_none() => &it.bank,
@@ -119,8 +172,7 @@ impl Pen {
                 _ => continue,
             };
             let key = bank_of(sender).and_then(|it| keys[usize::from(it)]);
-            let expected = key.filter(|_| self.signs);
-            assert_eq!(transaction.signed_by, expected, "{transaction:?}");
+            assert_eq!(transaction.signed_by, key, "{transaction:?}");
         }
     }
 }

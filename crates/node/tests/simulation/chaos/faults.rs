@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_api::service::Service;
 use kedge_books::{Change, Request};
 use kedge_node::replica::Replica;
 use kedge_recovery::Milestone;
@@ -14,7 +13,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use super::{Chaos, Loss, STAYING};
 use crate::banks::DORMANT;
 use crate::tampering;
-use crate::world::{Machine, Net, Node, OPERATOR, TICK};
+use crate::world::{Machine, Net, Node, TICK};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -324,7 +323,7 @@ impl Chaos {
         }
         tracing::info!("{changes:?}");
         let request = Request::Changes(changes);
-        let submit = |replica: Arc<Replica>| async move { replica.submit(OPERATOR, request).await };
+        let submit = |replica| self.world.banks.pen.instruct(replica, request, None);
         self.world.machines[leader].request(submit).map(drop)
     }
 }

@@ -9,8 +9,7 @@ mod progress;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kedge_api::service::Service;
-use kedge_books::{Change, Request};
+use kedge_books::{Change, Detail, Request, Transaction};
 use kedge_store::MemoryDisk;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -20,7 +19,7 @@ use super::faults::{FAULTS, Fault};
 use crate::clerks::Nodes;
 use crate::runner::for_seeds;
 use crate::tampering;
-use crate::world::{Machine, OPERATOR, SECOND};
+use crate::world::{Machine, SECOND};
 
 /// Keepers wait longer after each recovery.
 const LONGEST_SILENCE: Duration = Duration::from_secs(100);
@@ -94,6 +93,28 @@ fn run(seed: u64) -> Tally {
         statuses: world.banks.dealers.statuses(),
         trace: world.net.trace(),
     }
+}
+
+/// Everyone must sign, so the keepers sign each cut's digests. Whatever they have forgotten, that goes on.
+fn run_signed_by_all(seed: u64) {
+    let mut kept = KeptChaos::new(Chaos::shaped(seed, |shape| {
+        (shape.keepers, shape.unlisted_keepers) = [(5, 0), (3, 2)][seed as usize % 2];
+        (shape.all_sign, shape.snapshot_every) = (true, shape.snapshot_every.min(100));
+    }));
+    kept.rage();
+    kept.finish();
+    let world = &mut kept.chaos.world;
+    let end = world.banks.record.known_committed();
+    world.banks.resume();
+    world.until_acknowledged(100);
+    world.banks.wind_down();
+    world.run_for(10 * SECOND);
+    let ledger = world.read_ledger(world.leader().unwrap());
+    let is_vouched_for = |pair: &[Transaction]| {
+        matches!(pair[0].detail, Detail::Evidence { evidence } if evidence.seqno > end)
+            && matches!(pair[1].detail, Detail::Vouching { .. })
+    };
+    assert!(ledger.windows(2).any(is_vouched_for));
 }
 
 /// Operators also change the nodes, in three seeds of four by approved plans, and all is delivered again.
@@ -213,7 +234,7 @@ impl KeptChaos {
                 tracing::info!("{change:?}");
                 let request = Request::Changes(vec![change]);
                 world.machines[world.leader()?]
-                    .request(|it| async move { it.submit(OPERATOR, request).await })?;
+                    .request(|it| world.banks.pen.instruct(it, request, None))?;
             }
             Blow::Outage => {
                 let voters = world.machines[world.leader()?].status()?.voters;
@@ -315,6 +336,11 @@ impl KeptChaos {
         world.audit();
         changes
     }
+}
+
+#[test]
+fn where_all_must_sign_nothing_is_lost_and_snapshots_go_on() {
+    for_seeds(0..12, run_signed_by_all);
 }
 
 #[test]

@@ -93,6 +93,7 @@ impl Chaos {
             keepers: 3,
             unlisted_keepers: 0,
             snapshot_every: *[8, 30, 100, 1000].choose(&mut random).unwrap(),
+            all_sign: false,
             has_archive: random.random_ratio(1, 4),
             disk_budget: random
                 .random_bool(0.5)

@@ -1,6 +1,8 @@
 //! An intruder has the replicas' keys and the service key, and feeds the real keepers. Each story also
 //! runs with the check that stops him left out, and must then fail.
 
+mod orders;
+
 use std::sync::Arc;
 
 use kedge_books::{
@@ -52,12 +54,22 @@ struct Intruder {
 type Blocks = (Checkpoint, Vec<Entry>);
 
 impl Intruder {
-    /// Stops the replicas of a service at rest.
     fn breaks_in(seed: u64) -> (World, Self) {
-        let mut world = kept(seed, 3, 0);
+        Self::breaks_into(kept(seed, 3, 0))
+    }
+
+    /// Stops the replicas of a service at rest.
+    fn breaks_into(mut world: World) -> (World, Self) {
         world.until_acknowledged(100);
         world.come_to_rest();
         world.run_for(2 * SECOND);
+        let intruder = Self::follows(&mut world, 0);
+        world.machines.iter_mut().for_each(Machine::kill);
+        (world, intruder)
+    }
+
+    /// Stands at the end of that keeper's log.
+    fn follows(world: &mut World, keeper: usize) -> Self {
         let (mut ids, mut evidence) = (Vec::new(), None);
         for transaction in world.read_ledger(0) {
             match transaction.detail {
@@ -66,9 +78,8 @@ impl Intruder {
                 _ => {}
             }
         }
-        let (anchor, disk) = (world.anchor(), world.keepers[0].disk.backup());
+        let (anchor, disk) = (world.anchor(), world.keepers[keeper].disk.backup());
         let key = world.machines[0].vault.get(&anchor.fingerprint());
-        world.machines.iter_mut().for_each(Machine::kill);
         let log = Tail::read(&disk, &anchor.fingerprint()).unwrap().unwrap();
         let sources = Sources {
             sources: vec![Arc::new(disk)],
@@ -84,15 +95,14 @@ impl Intruder {
             ledger: log.head().ledger,
             epoch: log.head().epoch,
         };
-        let intruder = Self {
+        Self {
             executor,
             signer,
             last: log.last_id().unwrap(),
             time: world.true_time(),
             ids,
             evidence: evidence.unwrap(),
-        };
-        (world, intruder)
+        }
     }
 
     /// A block for each list of requests, each of which says that the one before is released.
@@ -173,8 +183,8 @@ fn id(text: &str) -> PaymentId {
 }
 
 /// The audit asks for no acknowledgement of it, but counts it.
-fn pay(id: PaymentId, amount: u64) -> Request {
-    let payment = Payment {
+fn payment(id: PaymentId, amount: u64) -> Payment {
+    Payment {
         id: Some(id),
         from: DORMANT.into(),
         to: "A1".into(),
@@ -182,7 +192,11 @@ fn pay(id: PaymentId, amount: u64) -> Request {
         currency: "EUR".into(),
         reference: DEAL.into(),
         ..Default::default()
-    };
+    }
+}
+
+fn pay(id: PaymentId, amount: u64) -> Request {
+    let payment = payment(id, amount);
     let batch = Batch::on(&bank_name(0), None, [payment.borrowed()].into_iter());
     Request::Payments(batch.unwrap()).with_ids_unchecked()
 }

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use kedge_api::service::{Role, Service, Status};
+use kedge_api::service::{Role, Status};
 use kedge_books::{Change, Member, Signer};
 use kedge_node::keeper::Keeper;
 use kedge_node::replica;
@@ -65,6 +65,8 @@ pub struct Shape {
     /// Further keepers, which run empty until the operator adds them.
     pub unlisted_keepers: usize,
     pub snapshot_every: u64,
+    /// Whether the operator and the first bank must sign too.
+    pub all_sign: bool,
     pub has_archive: bool,
     /// With an archive, the bytes of archived segments that a replica keeps.
     pub disk_budget: Option<u64>,
@@ -82,6 +84,7 @@ impl Shape {
             keepers: KeeperList::FEWEST,
             unlisted_keepers: 0,
             snapshot_every: 60,
+            all_sign: false,
             has_archive: false,
             disk_budget: None,
             latency: 2 * TICK,
@@ -142,7 +145,8 @@ impl World {
             Change::SnapshotEvery(shape.snapshot_every),
         ];
         let signs = Format::NEWEST >= Format::V5;
-        changes.extend(banks::admissions().chain(banks::signatures().filter(|_| signs)));
+        changes
+            .extend(banks::admissions().chain(banks::signatures(shape.all_sign).filter(|_| signs)));
         changes.extend(
             keepers[..shape.keepers]
                 .iter()
@@ -157,6 +161,7 @@ impl World {
         }
         (world.machines[shape.replicas..].iter_mut()).for_each(|it| it.is_shelved = shelves_spares);
         world.banks.pen.signs = signs;
+        world.banks.pen.all_sign = shape.all_sign;
         world.add_keepers(keepers, keeper_seeds);
         world.found(&signer, &genesis, shape);
         world
@@ -229,8 +234,9 @@ impl World {
         self.keepers.iter_mut().for_each(Machine::start);
         self.start(0..self.machines.len());
         self.until_open(0..shape.replicas);
-        self.insist(0..shape.replicas, |replica| async move {
-            replica.submit(OPERATOR, banks::accounts()).await
+        let pen = self.banks.pen;
+        self.insist(0..shape.replicas, |replica| {
+            pen.instruct(replica, banks::accounts(), None)
         });
         self.banks.resume();
     }

@@ -4,13 +4,12 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::Duration;
 
-use kedge_api::service::Service;
 use kedge_books::{Change, Plan, Proposal, Reply, Request, TurnedBack};
 use kedge_protocol::Refusal;
 use kedge_trust::{BanksFollow, Fingerprint, Format, OwnKey};
 
 use super::lookout::Lookout;
-use super::{OPERATOR, SECOND, World};
+use super::{SECOND, World};
 
 pub fn approvers() -> [OwnKey; 2] {
     [[51; 32], [52; 32]].map(OwnKey::from_seed)
@@ -44,10 +43,10 @@ impl World {
             }
             false => Request::Changes(changes),
         };
+        let pen = self.banks.pen;
         let mut send = |precondition| {
             self.insist(places.iter().copied(), |replica| {
-                let request = request.clone();
-                async move { replica.submit_with(OPERATOR, request, precondition).await }
+                pen.instruct(replica, request.clone(), precondition)
             })
         };
         let mut done = send(None);
