@@ -4,7 +4,7 @@ import pytest
 
 from rigs.operators import APPROVALS, approve, change, directory, request_of
 from rigs.outages import lose, replicas
-from rigs.service import LONG, THREE, expect, kedge, known_issue, require
+from rigs.service import LONG, THREE, expect, kedge, require
 
 FORCE = {"Kedge-Force": "true"}
 
@@ -45,7 +45,6 @@ def test_a_resend_adds_no_force_to_an_approved_removal(site):
     assert directory(service)["forced_out"] == ["replica4"]
 
 
-@known_issue("a plan that was signed while one operator was enough outlasts unapproved changes")
 def test_a_plan_from_before_approvals_lists_no_revoked_key_again(site):
     service, plan = site.service(operators=3), site.dir / "plan.json"
     add = "key", "add", "--auditor", (key := service.new_key("auditor"))

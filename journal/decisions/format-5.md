@@ -40,10 +40,7 @@ A bank may sign an id again for `forget_ids_after` less 70 minutes.
 | 2 | a turn, which is the last item of a request on a channel | `bank`, `channel`, `sequence`, and the request's digest, unmasked |
 | 3 | a cancellation | `bank`, `id` |
 | 4 | a decision | the decider, the hold's `bank` and `id` (all `short`), and 1 to confirm or 0 to refuse |
-| 5 | an account | the body of kind 2 |
-| 6 | a change to an account | its fields as in `account_restated` |
-| 7 | a change to the directory, or an approval | the change as in kind 6, without `by` and a revoked key's bank |
-| 8 | the force of a removal, after the changes | the replica's name (`string`) |
+| 5 to 9 | accounts and changes | see section 4 |
 
 ## 2. In a block
 
@@ -86,42 +83,16 @@ That the order is in the ledger shows that its key was then the bank's. It adds 
 
 ## 4. Changes
 
-**Who must sign** is section 8 of the directory: the number 8, `operators` and `banks` (`u8`), and the sorted names (`string`) of the banks for which the opposite of `banks` holds. The upgrade adds it with nobody
-required. Both changes need approvals, and are about the new subject 12.
+Who must sign is changes 38 and 39, subject 12 and the directory's section 8. The upgrade adds that section with nobody required. Orders of changes are section 9.
+[They were built otherwise than planned](operators-orders.md), and [the format's page](../../docs/formats/orders.md#changes) has their bytes.
 
-| byte | change | fields |
-| --- | --- | --- |
-| 38 | `require_signatures` | 0 for all, which clears the exceptions; 1 for operators; or 2 and a bank (`string`) |
-| 39 | `allow_unsigned` | a bank (`string`) |
-| 43 | `archive` | its URL (`string`). It needs approvals. Section 11 of the directory has it, with this leaf's seqno (`varint`) |
-
-Change 43 is about subject 15.
-
-**Orders for things with no id.** Section 9 of the directory lists the last 256 orders that left an `intent`: each one's version (`varint`) and hash. An order's `previous` must be one of those, or null while there is none.
-That entry's version takes the place of today's precondition: the order is refused if anything that it could undo has a later one. So it works once, and never after a later order for the same thing. An intruder can name no
-hash that is yet to be made. A thief's flood holds no revocation back, as [today](operators-intent.md), unless he books 256 orders between the reading and the signing.
-
-Such an order's count of leaves covers its `intent` and `account_restated` too, and it omits nothing but refused accounts and accounts' changes. An `intent` stands for the items 8, and is otherwise derived: its version is the next by the block's time,
-and its groups are those of the order's accounts. The change that follows an `unfreeze` is derived too. Kind 8 ends with one more byte, 1 if the limit was asked for plus 2 if the freeze was, and what was not asked for must be unchanged.
-
-**Plans from before approvals.** The directory's version moves on at the upgrade, and whenever `operators_needed` rises. `reopened` is refused.
-
-**The archive's move.** The note in the old place carries the seqno of the change. A node uploads only to the ledger's place, and ends a note only by a later change. A recovery reads the place from the keepers' directory.
+The archive's place is not in the ledger. The plan was a change with its URL, whose seqno the note in the old place would carry.
 
 ## 5. The service's own leaves
 
-| leaf | what a keeper demands in format 5 |
-| --- | --- |
-| evidence, `id_runs` | Kind 18 follows in the same block: a list of signatures, as in a signed statement, by a majority of the keepers on `["application/kedge.derived.v1", identity, kind, body]`. A keeper signs what it has made itself |
-| `roster` | one step towards the replicas of the directory before the block |
-| the leader's `snapshot_every` | two in one block, the second no higher than the setting before |
-| upgrade | exactly the chain's links, and this keeper can write the format |
-| genesis, endorsement, `plan` | only in an opening, as now |
-| expiry, `time_passed`, a closing | derived |
-| `policy`, `keeper_list`, `keeper_succession`, `succession`, `opened`, `handed_over` | as now: signed, or at most one for each event |
+[The format's page](../../docs/formats/orders.md#the-services-own-leaves) has what a judge demands of each, and kind 18.
 
-**Proofs of release need no bytes in the ledger.** A keeper signs `["application/kedge.held.v1", identity, seqno, root, [[keeper, round, attempt], ...]]` with each answer that counts. The leader hands a majority's on with its next message.
-A keeper stores the newest in its pledge, which it syncs anyway, and shows it in greetings and reports.
+**Proofs of release are not built, and need no bytes in the ledger.** A keeper would sign `["application/kedge.held.v1", identity, seqno, root, [[keeper, round, attempt], ...]]` with each answer that counts. The leader would hand a majority's on with its next message.
 
 **The gate.** The leader upgrades once every voter, spare and listed keeper has said that it can write format 5. Heads, summaries and deltas get the digit 5, with format 4's layouts and the additions below.
 
@@ -139,7 +110,7 @@ It has [a page of its own](business-day.md). It takes kinds 16 and 17, changes 4
 | Salts | From one seed, by SHA-256, which every language has | 16 stored bytes a payment |
 | A channel's digest | A salted item. A signer of channels then needs BLAKE3 | A field of the order, from which a payee could guess the request |
 | A partly ended atomic decision | It fails | Keepers look each omitted hold's ending up, which a keeper without ids cannot |
-| Changes in order | One recent hash, which stands for a version | One chain for all operators, which a thief's flood starves. A hash for each thing, which takes a read of 8,192 heads |
+| Changes in order | One recent running hash, which stands for a version | One chain for all operators, which a thief's flood starves. A hash for each thing, which takes a read of 8,192 heads |
 | Evidence and runs | Keepers' signatures in the log | Waiting for the keeper's own: one that has restarted or merged since can no longer make them, and the committed block would stop every payment |
 | Time zones | A POSIX rule in the ledger, which operators change when the law does | Each machine's tables, which differ |
 

@@ -8,8 +8,8 @@ use kedge_protocol::Request as _;
 use kedge_protocol::keeper::{Delivery, Keep, SignList};
 use kedge_store::{Entry, EntryId, Index, LocalDisk, Payload, Tail};
 use kedge_trust::{
-    Anchor, Checkpoint, Code, Fingerprint, KeeperList, OwnKey, Roster, Seqno, ServiceKey, Signed,
-    Statement, Term,
+    Anchor, BlockHeader, Checkpoint, Code, Fingerprint, Format, KeeperList, OwnKey, Roster, Seqno,
+    ServiceKey, Signed, Statement, Term,
 };
 
 use super::rights::{ask, key_at, key_of};
@@ -25,11 +25,17 @@ struct Forger {
 
 impl Forger {
     fn take_over() -> (Cluster, Witness, Self) {
+        Self::take_over_after(|_| ())
+    }
+
+    fn take_over_after(prepare: impl FnOnce(&Cluster)) -> (Cluster, Witness, Self) {
         let flags = "--replicas 3 --keepers 3 --banks 1 --operators 3 --operators-needed 2 \
                      --banks-follow approved";
         let cluster = Cluster::up(flags);
         let witness = Witness::of(&cluster);
-        let paid = witness.pay(3);
+        witness.pay(3);
+        prepare(&cluster);
+        let paid = cluster.change("directory").ok()["as_of"].as_u64().unwrap();
         for keeper in cluster.keepers() {
             let has_all =
                 || (cluster.wait_open(&keeper)["commit"].as_u64() >= Some(paid)).then_some(());
@@ -86,6 +92,33 @@ impl Forger {
             false,
         );
         assert!(entry.block().unwrap().count > 1);
+        entry
+    }
+
+    /// The next entry, with the one leaf that `request` leaves where nobody must sign.
+    fn inventing(&self, request: Request) -> Entry {
+        let (name, key) = ("bank01".into(), Fingerprint([7; 32]));
+        let requests = [
+            Request::Changes(vec![Change::AddBank { name, key }]),
+            request,
+        ];
+        let mut elsewhere = Executor::new(State::new(Format::V4));
+        let (made, _) = elsewhere.execute(&requests, &self.signer, Term(1));
+        let mut entry = self.entry(&[Request::Changes(vec![Change::TimePassed])], false);
+        let (block, record) = (entry.block_mut().unwrap(), made.records().nth(1).unwrap());
+        let (length, seqno) = (
+            (record.len() as u16).to_le_bytes(),
+            block.first.0.to_be_bytes(),
+        );
+        (block.count, block.records) = (1, [&length[..], &seqno, &record[8..]].concat().into());
+        let mut tree = self.executor.state().frontier().clone();
+        tree.push(block.leaf_hashes()[0]);
+        let header = BlockHeader {
+            size: block.last(),
+            root: tree.root(),
+            ..BlockHeader::peek(&block.signature).unwrap()
+        };
+        block.signature = header.sign(&self.signer.key);
         entry
     }
 
@@ -275,4 +308,36 @@ fn no_keeper_holds_a_block_that_does_not_execute_and_a_recovery_leaves_it_out() 
     cluster.carry_out(|| cluster.command("recover"));
     witness.check();
     witness.pay(1);
+}
+
+#[test]
+fn where_all_must_sign_no_keeper_holds_what_he_invents_and_a_recovery_keeps_all_from_before() {
+    let (cluster, witness, forger) = Forger::take_over_after(|cluster| {
+        cluster.carry_out(|| cluster.change("policy --require-signatures all"));
+    });
+    let bank = "bank01";
+    let inventions = [
+        Request::cancel(bank, "forged".parse().unwrap()).with_ids_unchecked(),
+        Request::Changes(vec![Change::Stop { bank: bank.into() }]),
+        Request::Changes(vec![Change::Reopened]),
+    ];
+    let entries = inventions.map(|it| forger.inventing(it));
+    let (replica, last) = (key_at(&cluster.dir().join(REPLICA)), forger.executor.tip());
+    for (keeper, entry) in cluster.keepers().iter().zip(entries) {
+        let keep = Keep {
+            released: None,
+            delivery: Some(forger.delivery(&entry)),
+            pulse: None,
+        };
+        let shown = ask(&replica, keeper, &keep.under(forger.identity));
+        assert!(!shown.is_ok_and(|it| it.end.unwrap().seqno > last));
+        eventually("the keeper refuses the block", || {
+            let alarms = cluster.status(keeper)?["alarms"].to_string();
+            (alarms.contains("must sign") && alarms.contains("has refused it")).then_some(())
+        });
+    }
+
+    cluster.replicas().iter().for_each(|node| node.empty_disk());
+    cluster.carry_out(|| cluster.command("recover"));
+    assert_eq!(witness.check()[last.0 as usize]["kind"], "endorsement");
 }
