@@ -98,8 +98,12 @@ def test_what_the_gateway_does_not_pass_on_pays_nothing(site):
         assert refusal(gateway, path, body, *flags) == expected, path
     assert gateway.post("<Document/>")[0] == 404
     assert ask(gateway, "/v1/accounts/bank")["balance"] == 0
+    assert ask(gateway, "/v1/health") == {}
+    counted = 'kedge_gateway_request_seconds_count{route="/v1/payments",status="400"} 4\n'
+    assert counted in gateway.fetch("/metrics")[1].decode()
 
     impatient = Gateway(site, service, "bank", agents=None, timeout=0)
     service.kill(*service.replicas)
     assert refusal(impatient, "/v1/payments", one) == (504, "outcome_unknown")
     assert refusal(impatient, "/v1/accounts/bank") == (503, "unavailable")
+    assert refusal(gateway, "/v1/health") == (503, "unavailable")

@@ -14,7 +14,7 @@ use kedge_client::wire::{Kinds, PageParameters};
 use kedge_iso20022::{Fault, MAX_MESSAGE_BYTES, Names, Writer, status};
 use kedge_trust::{Code, Seqno};
 
-use crate::{Gateway, body, json, new_header};
+use crate::{Gateway, body, json, new_header, watch};
 
 pub(crate) fn router(gateway: Gateway) -> Router {
     let inbox = |kinds| get(move |gateway, query| inbox(gateway, query, kinds));
@@ -28,7 +28,7 @@ pub(crate) fn router(gateway: Gateway) -> Router {
     let paths = "use a bank's paths of the service's API. With --agents there are also POST \
                  /v1/messages, GET /v1/inbox/payments and GET /v1/inbox/holds";
     let astray = |status, code| move |uri: Uri| async move { refuse(&uri, status, code, paths) };
-    (json::router().merge(messages))
+    watch::over(json::router().merge(messages))
         .fallback(astray(StatusCode::NOT_FOUND, Code::NotFound))
         .method_not_allowed_fallback(astray(
             StatusCode::METHOD_NOT_ALLOWED,

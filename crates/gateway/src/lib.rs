@@ -15,6 +15,7 @@ mod json;
 mod listen;
 mod reasons;
 mod terms;
+mod watch;
 
 use std::sync::Arc;
 use std::time::SystemTime;
