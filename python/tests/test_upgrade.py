@@ -114,4 +114,7 @@ def test_the_released_client_pays_and_its_verifier_reads_payments_of_both_format
     assert Path(seen["package"]).is_relative_to(RELEASED)
     times = [each.pop("time") for each in seen["listed"]]
     assert [each is None for each in times] == [True, False, False, False]
+    # Only this release's client has signed, and the released verifier knows of no author.
+    authors = [each.pop("signed_by", None) for each in seen["listed"]]
+    assert [each is not None for each in authors] == [False, True, False, False]
     assert seen["proven"] == seen["listed"]
