@@ -24,7 +24,7 @@ class Proven:
 
     @property
     def transaction(self) -> Json:
-        return transaction(self.leaf)
+        return transaction(self.leaf) | ({"signed_by": self.signed_by} if self.signed_by else {})
 
 
 def verify_receipt(anchor: Anchor, receipt: bytes, chain: bytes | None = None) -> Proven:
