@@ -5,7 +5,7 @@ import pytest
 from rigs.disasters import destroy, expect_nothing_lost, lose_everything
 from rigs.operators import code, kept, killed_recovery
 from rigs.releases import released_service, take_the_last_resort
-from rigs.service import KEEPERS, LONG, THREE, expect, release, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, kedge, release, require, within
 
 ORDER = (*THREE, *KEEPERS[:3])
 
@@ -60,3 +60,16 @@ def test_a_recovery_that_died_under_0_1_0_reads_its_unmarked_archive(site, step)
     away.rename(archive / "ledger")
     take_the_last_resort(service)
     assert kept(service) == service.paid
+
+
+def test_the_status_names_the_keeper_that_holds_signatures_back(site):
+    def verdict():
+        return kedge("status", "--dir", service.office).json.get("verdict", "")
+
+    service = released_service(site, "0.5.0", KEEPERS[:3])
+    upgrade(service, *ORDER[:-1])
+    service.stop("keeper3")
+    assert within(LONG, lambda: "which these do not: keeper3." in verdict()), verdict()
+    service.start("keeper3")
+    assert within(LONG, lambda: "These need not sign" in verdict()), verdict()
+    assert "Nobody signs" not in verdict()

@@ -343,8 +343,8 @@ impl IndexedState {
     pub fn require(&self, format: Format) -> Result<(), String> {
         (self.state.format >= format).then_some(()).ok_or_else(|| {
             format!(
-                "this needs format {format}, which begins once every replica runs a release that \
-                 writes it; `kedge status` shows their versions"
+                "this needs format {format}, which begins once every replica, spare and keeper \
+                 runs a release that writes it; `kedge status` names those that are waited for"
             )
         })
     }

@@ -87,6 +87,7 @@ impl StatusSummary {
             of_readiness(nodes),
             listing.and_then(of_stops),
             unsigned.as_ref().and_then(of_exemptions),
+            (listing.filter(|it| it.signatures.is_none())).map(|_| of_old_format(nodes)),
             of_faults(nodes),
             of_departures(nodes),
         ];
@@ -246,6 +247,18 @@ fn of_exemptions(Unsigned(exempt): &Unsigned) -> Option<String> {
         let exempt = exempt.join(", ");
         format!("These need not sign, so an intruder could write in their name: {exempt}.")
     })
+}
+
+fn of_old_format(nodes: &[Witness]) -> String {
+    let is_upgraded = |status: &Status| status.version == env!("CARGO_PKG_VERSION");
+    let awaited = (nodes.iter())
+        .filter(|node| node.role != Role::Mirror && !node.status.is_some_and(is_upgraded));
+    let words = "Nobody signs before format 5, so an intruder could write in any name. That format \
+                 begins once every replica, spare and keeper answers with this release";
+    match names(awaited.map(|node| node.name)) {
+        none if none.is_empty() => format!("{words}."),
+        some => format!("{words}, which these do not: {some}."),
+    }
 }
 
 fn of_faults(nodes: &[Witness]) -> Option<String> {
