@@ -182,10 +182,12 @@ fn every_described_path_is_served_and_the_metrics_count_payments() {
     let seqno = ok(service.pay(&bank, 1, &payments))["results"][0]["seqno"].to_string();
     let description = ok(service.get(&bank, "/v1/openapi.json"));
     assert_eq!(description, kedge("openapi").ok());
+    let day = kedge("day close").with("--dir", service.cluster.dir()).ok();
     for (path, operations) in description["paths"].as_object().unwrap() {
         let path = path
             .replace("{id}", "a1")
             .replace("{channel}", "gw")
+            .replace("{date}", day["closed"].as_str().unwrap())
             .replace("{epoch}", "x")
             .replace("{key}", &"0".repeat(64))
             .replace("{seqno}", &seqno);
