@@ -1,10 +1,13 @@
 """Where approvals are required, every revocation needs them."""
 
+from contextlib import nullcontext
+
 import pytest
 
 from rigs.operators import APPROVALS, approve, change, directory, request_of
 from rigs.outages import lose, replicas
-from rigs.service import LONG, THREE, expect, kedge, require
+from rigs.service import LONG, THREE, expect, kedge, known_issue, release, require
+from rigs.upgrading import restart_in_this_release
 
 FORCE = {"Kedge-Force": "true"}
 
@@ -45,13 +48,20 @@ def test_a_resend_adds_no_force_to_an_approved_removal(site):
     assert directory(service)["forced_out"] == ["replica4"]
 
 
-def test_a_plan_from_before_approvals_lists_no_revoked_key_again(site):
-    service, plan = site.service(operators=3), site.dir / "plan.json"
-    add = "key", "add", "--auditor", (key := service.new_key("auditor"))
-    service.operate(*add, "--plan", plan)
-    approve(service, plan)
-    service.operate(*add)
-    service.operate("key", "revoke", key)
-    service.operate("key", "require", 2)
+OUTLASTS_THE_UPGRADE = known_issue("a plan outlasts an earlier release's unapproved changes")
+
+
+@pytest.mark.parametrize("is_upgraded", [False, pytest.param(True, marks=OUTLASTS_THE_UPGRADE)])
+def test_a_plan_from_before_approvals_lists_no_revoked_key_again(site, is_upgraded):
+    with release("0.5.0") if is_upgraded else nullcontext():
+        service, plan = site.service(operators=3), site.dir / "plan.json"
+        add = "key", "add", "--auditor", (key := service.new_key("auditor"))
+        service.operate(*add, "--plan", plan)
+        approve(service, plan)
+        service.operate(*add)
+        service.operate("key", "revoke", key)
+        service.operate("key", "require", 2)
+    if is_upgraded:
+        restart_in_this_release(service)
     late = kedge(*add, "--approved", plan, "--dir", service.office, "--timeout", LONG)
     expect(late.names("not_approved"), "not_approved", late)

@@ -458,3 +458,62 @@ fn digests_stand_only_with_the_signatures_of_most_keepers() {
         assert_eq!(kinds(&service.commit(&sound).0)[1], Kind::Vouching);
     }
 }
+
+#[test]
+fn a_kept_plan_ends_no_later_freeze_or_stop_whoever_signs_it_anew() {
+    let mut service = Service::signed_by_all();
+    service.carry_out(OPERATORS[0], change(Change::OperatorsNeeded(2)));
+    let ask_for_both = |service: &mut Service| {
+        service.carry_out(OPERATORS[1], freeze("n1", true));
+        service.carry_out(NORTH, change(stop("north")));
+    };
+    ask_for_both(&mut service);
+    let (account, bank) = ("n1".into(), "north".into());
+    let as_of = Some(service.directory().newest_version().0);
+    let version = service.directory().last_stop("north").map(|it| it.0);
+    let plans = [
+        Change::Unfreeze { account, as_of },
+        Change::LiftStop { bank, version },
+    ];
+    let plans = plans.map(|it| service.approved(vec![it]));
+    ask_for_both(&mut service);
+    for plan in plans {
+        let reply = service.book(&service.current(OPERATORS[0], plan));
+        assert_refused(refusal(&reply), "since this plan was made");
+    }
+}
+
+#[test]
+fn an_opening_has_no_account_and_no_change_in_anybodys_name() {
+    let service = Service::signed_by_all();
+    let (added, opening) = (
+        change(Change::AddReplica(node(34))),
+        service.leader.recovery(Epoch(1), false),
+    );
+    assert_eq!(
+        service.judges(&[opening.clone(), added.clone()], |_| ()),
+        Ok(())
+    );
+    let added = added.asked_by(node(OPERATORS[0]).key, Intent::default());
+    for his in [added, open([account("his", "north", "EUR", 0)])] {
+        assert_refused(service.judges(&[opening.clone(), his], |_| ()), "must sign");
+    }
+}
+
+#[test]
+fn no_succession_is_recorded_for_a_link_that_the_ledger_lacks() {
+    let mut service = Service::signed_by_all();
+    let Request::Endorsement(link) = service.leader.recovery(Epoch(1), false) else {
+        unreachable!()
+    };
+    let succession = kedge_trust::Succession {
+        parent: identity(),
+        roster: Hash::default(),
+        mid_change: false,
+        ballot: (1, 0),
+        certificate: String::new(),
+        link,
+    };
+    let request = change(Change::Succession(signed_by(&REPLICAS, succession).into()));
+    assert_refused(refusal(&service.book(&request)), "not of this ledger");
+}

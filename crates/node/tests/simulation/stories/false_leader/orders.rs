@@ -1,6 +1,6 @@
 //! The same where everyone must sign. He has seen orders go by, and has no key of an author's.
 
-use kedge_books::{AccountChange, Finding, Instruction, NewAccount, Signing};
+use kedge_books::{AccountChange, Finding, Instruction, NewAccount, Signing, Transaction};
 use kedge_protocol::keeper::VouchFor;
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{
@@ -445,4 +445,29 @@ fn rival_blocks_on_keepers_that_lag_are_admitted_and_a_banks_checkpoint_picks_th
         let floor = Checkpoint::of(truth.executor.state().frontier());
         assert!(world.recovers_beside_his_rivals(Some(floor)) <= parting);
     });
+}
+
+/// A known issue. Three keepers hold a payment, so it is acknowledged, and he breaks in before they are told.
+#[test]
+#[should_panic(expected = "the last payment is dropped with no loss admitted")]
+fn a_rival_that_he_calls_released_drops_no_payment_of_the_last_round_trip() {
+    let outcomes = for_seeds(0..1, |seed| {
+        let (mut world, mut intruder) = Intruder::breaks_into(paying_plainly(seed));
+        world.block(&world.keeper_keys(0..2), &world.keeper_keys(2..5));
+        let last = intruder.signed_by_the_bank(pay(id("last"), 1));
+        intruder.clone().books(&mut world, &FIVE[2..], last);
+        for name in ["rival", "its release"] {
+            let order = intruder.signed_by_the_bank(pay(id(name), 1));
+            intruder.books(&mut world, &FIVE[..2], order);
+        }
+        world.keepers[3..].iter_mut().for_each(Machine::lose_power);
+        world.wipe_all();
+        world.net.heal();
+        let is_it = |it: &Transaction| it.payment().is_some_and(|it| it.id == Some(id("last")));
+        world.recover(|_| {}).is_err() || world.read_ledger(0).iter().any(is_it)
+    });
+    assert!(
+        outcomes[0],
+        "the last payment is dropped with no loss admitted"
+    );
 }
