@@ -7,7 +7,7 @@ use kedge_client::wire::{Readiness, Status};
 use kedge_store::{FileSource, LocalDisk, PIECES, SNAPSHOTS};
 
 use super::machines::Machines;
-use super::{Arguments, bucket, places};
+use super::{Arguments, bucket, operator, places};
 
 pub async fn found(arguments: &Arguments, machines: &mut Machines<'_>) -> anyhow::Result<()> {
     let replicas = machines.describe("replica", &places::REPLICAS)?;
@@ -56,8 +56,11 @@ async fn import(
     machines
         .until_listening(&[replicas, keepers].concat())
         .await?;
-    let words = "recover --config office/operator.toml --import cluster.toml";
-    let report = (machines.command(&format!("{words} --identity history/service.pem"))).await?;
+    let words = "recover --config office/operator.toml --import cluster.toml \
+                 --identity history/service.pem";
+    (machines.command(&format!("{words} --dry-run --plan import.json"))).await?;
+    operator::approve(machines, "import.json").await?;
+    let report = (machines.command(&format!("{words} --approved import.json"))).await?;
     let certificate = machines.path(report["certificate"].as_str().unwrap_or_default());
     let certificate = fs::read(certificate)?;
     fs::write(machines.path("office/service.pem"), &certificate)?;
