@@ -85,6 +85,7 @@ impl StatusSummary {
             ),
             of_strength(nodes),
             of_readiness(nodes),
+            of_snapshots(&replicas, &with(&[Role::Keeper])),
             listing.and_then(of_stops),
             unsigned.as_ref().and_then(of_exemptions),
             (listing.filter(|it| it.signatures.is_none())).map(|_| of_old_format(nodes)),
@@ -237,6 +238,18 @@ fn of_readiness(nodes: &[Witness]) -> Option<String> {
     Some(format!("ALARM: {}.", why.replace('\n', " ")))
 }
 
+/// A recovery through keepers copies nothing to the new disks before it opens. A ledger that is too short
+/// for any snapshot needs none.
+fn of_snapshots(replicas: &[&Witness], keepers: &[&Witness]) -> Option<String> {
+    let has_one = |node: &&Witness| node.status.is_some_and(|it| it.snapshot_seqno.is_some());
+    let is_open = replicas.iter().any(|node| node.confirming().is_some());
+    (is_open && !replicas.iter().any(has_one) && keepers.iter().any(has_one)).then(|| {
+        "No replica that answers has written a snapshot yet, so a restart may need the keepers' \
+         or the archive's."
+            .into()
+    })
+}
+
 fn of_stops(listing: &Listing) -> Option<String> {
     let stopped = names(listing.stopped_banks.keys().map(String::as_str));
     (!stopped.is_empty()).then(|| format!("The payments of these banks are stopped: {stopped}."))
@@ -298,5 +311,34 @@ pub fn names<'a>(mut names: impl Iterator<Item = &'a str>) -> String {
     match names.count() {
         0 => shown,
         more => format!("{shown} and {more} more"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_trust::{Fingerprint, Seqno};
+
+    use super::*;
+
+    #[test]
+    fn it_says_so_while_only_keepers_have_a_snapshot() {
+        let is_said = |snapshots: [Option<u64>; 3]| {
+            let roles = [Role::Leader, Role::Follower, Role::Keeper];
+            let statuses =
+                Vec::from_iter(roles.into_iter().zip(snapshots).map(|(role, cut)| Status {
+                    can_commit: true,
+                    snapshot_seqno: cut.map(Seqno),
+                    ..Status::starting("node", role, Fingerprint([0; 32]))
+                }));
+            let nodes = Vec::from_iter(statuses.iter().map(|status| Witness {
+                name: &status.name,
+                role: status.role,
+                status: Some(status),
+            }));
+            (StatusSummary::of(&nodes, Some(&[]), None).words).contains("has written a snapshot")
+        };
+        assert!(is_said([None, None, Some(9)]));
+        assert!(!is_said([None, Some(9), Some(9)]));
+        assert!(!is_said([None; 3]));
     }
 }
