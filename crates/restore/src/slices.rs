@@ -160,9 +160,14 @@ impl<'a> Slices<'a> {
 
     /// Fetches all that `image` wants, and gives the extents that it has yet to be given.
     fn fill(&self, image: &mut Image, in_vain: &AtomicBool) -> Result<Vec<Extent>, Failed> {
-        let mut extents = Vec::new();
+        let (mut extents, mut due) = (Vec::new(), Vec::new());
         loop {
-            let wanted = image.wanted();
+            due.extend(image.wanted());
+            // The few pages come first, so that all else is one fetch, which fills the link to its end.
+            let mut wanted = Vec::from_iter(due.extract_if(.., |it| it.names_others()));
+            if wanted.is_empty() {
+                wanted = std::mem::take(&mut due);
+            }
             if wanted.is_empty() {
                 return Ok(extents);
             }
