@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, join_all, pending};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kedge_books::Member;
@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::detector::Detector;
 use crate::round::Obstacle;
+use crate::staging::{Staging, stage};
 use crate::timers::*;
 use crate::{
     Action, Ending, Event, Ids, Machine, Milestone, Outcome, Plan, Preview, Refused, StepTime,
@@ -37,7 +38,7 @@ pub async fn recover(
     network: Arc<dyn Network>,
     published: &dyn AnchorFile,
 ) -> Result<Outcome, Refused> {
-    opened(drive(plan, network, Run::ByHand(published)).await)
+    opened(drive(plan, network, Run::ByHand(published)).await).await
 }
 
 /// The same for a listed replica or spare, whose own key `network` presents. It begins on `connections`,
@@ -48,7 +49,7 @@ pub async fn recover_unattended(
     connections: Arc<Connections>,
     is_due: &(dyn Fn() -> bool + Sync),
 ) -> Result<Outcome, Refused> {
-    opened(drive(plan, network, Run::Unattended(connections, is_due)).await)
+    opened(drive(plan, network, Run::Unattended(connections, is_due)).await).await
 }
 
 /// Refuses as [`recover_unattended`] would before its fence, and changes nothing.
@@ -65,21 +66,45 @@ pub async fn foresee_unattended(plan: Plan, network: Arc<dyn Network>) -> Result
     }
 }
 
-fn opened(ending: Ending) -> Result<Outcome, Refused> {
+async fn opened((ending, connections): (Ending, Arc<Connections>)) -> Result<Outcome, Refused> {
     match ending {
-        Ending::Opened(outcome) => Ok(*outcome),
+        Ending::Opened(mut outcome) => {
+            if let Some(survey) = outcome.to_survey.take() {
+                let (history, warning) = survey.run(&connections).await;
+                outcome.grounds.history = history;
+                outcome.report.warnings.extend(warning);
+            }
+            Ok(*outcome)
+        }
         Ending::Refused(why) => Err(why),
         Ending::Previewed(_) => unreachable!("only a dry run ends so"),
     }
 }
 
 /// Says what [`recover`] would do, or refuses as it would before its first change.
-pub async fn dry_run(plan: Plan, network: Arc<dyn Network>) -> Result<Preview, Refused> {
-    match drive(plan, network, Run::Dry).await {
-        Ending::Previewed(preview) => Ok(*preview),
-        Ending::Refused(why) => Err(why),
+///
+/// If it `proposes` a plan, the empty machines have begun to restore. They do not wait for the survey of
+/// the history, which takes seconds if it has to read an archive.
+pub async fn dry_run(plan: Plan, network: Arc<dyn Network>) -> Result<(Preview, Staging), Refused> {
+    let proposes = plan.proposes;
+    let (ending, connections) = drive(plan, network.clone(), Run::Dry).await;
+    let mut preview = match ending {
+        Ending::Previewed(preview) => *preview,
+        Ending::Refused(why) => return Err(why),
         Ending::Opened(_) => unreachable!("a dry run opens nothing"),
+    };
+    preview.to_stage.take_if(|_| !proposes);
+    let staging = stage(&preview, network, connections.clone()).shared();
+    if let Some(survey) = preview.to_survey.take() {
+        let (history, warning) = tokio::select! {
+            biased;
+            found = survey.run(&connections) => found,
+            never = staging.clone().then(|_| pending()) => never,
+        };
+        preview.grounds.history = history;
+        preview.warnings.extend(warning);
     }
+    Ok((preview, staging.boxed()))
 }
 
 /// Ends any drill on each machine of `plan`. Says for each, by name, whether it had one.
@@ -161,7 +186,8 @@ impl Run<'_> {
     }
 }
 
-async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
+/// Gives the last attempt's connections too.
+async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> (Ending, Arc<Connections>) {
     let is_dry = matches!(run, Run::Dry);
     let is_planned = is_dry || plan.approval.is_some();
     let dark_after = if is_planned {
@@ -217,9 +243,7 @@ async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
                 if let Ending::Opened(outcome) = &mut ending {
                     outcome.steps = steps;
                 }
-                attempt.work.clear();
-                add_survey(&mut ending, &attempt.connections).await;
-                return ending;
+                return (ending, attempt.connections);
             }
             Some(Action::Begin { setbacks }) => {
                 steps.extend((setbacks > 0).then(|| lap("stalled")));
@@ -251,26 +275,10 @@ async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
                 "this machine could not call every node ({why}), and any of them may hold payments. \
                  Raise the hard limit on open files (`ulimit -Hn`), and run this command again"
             );
-            return Ending::Refused(Refusal::new(Code::IoError, message).into());
+            let refused = Refusal::new(Code::IoError, message).into();
+            return (Ending::Refused(refused), attempt.connections);
         }
         machine.handle(event);
-    }
-}
-
-async fn add_survey(ending: &mut Ending, connections: &Connections) {
-    let (survey, grounds, warnings) = match ending {
-        Ending::Previewed(it) => (it.to_survey.take(), &mut it.grounds, &mut it.warnings),
-        Ending::Opened(it) => (
-            it.to_survey.take(),
-            &mut it.grounds,
-            &mut it.report.warnings,
-        ),
-        Ending::Refused(_) => return,
-    };
-    if let Some(survey) = survey {
-        let (history, warning) = survey.run(connections).await;
-        grounds.history = history;
-        warnings.extend(warning);
     }
 }
 

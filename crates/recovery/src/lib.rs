@@ -37,7 +37,7 @@ pub use kedge_rules::disks::Attestation;
 pub use machine::{Action, Ending, Event, Machine, Ticket, Unattended};
 pub use outcome::{Findings, Following, Outcome, Preview, Refused, ReplicaWork, StepTime};
 pub use publication::{Draft, Opening, Publication, Unreported, ancestry};
-pub use staging::{Staged, stage};
+pub use staging::{Staged, Staging};
 pub use timers::Timer;
 pub use withdrawal::{Withdrawal, withdraw};
 

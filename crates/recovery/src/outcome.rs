@@ -97,7 +97,7 @@ pub struct Preview {
     pub subject: Fingerprint,
     #[serde(skip)]
     pub settings: Settings,
-    /// What [`crate::stage`] asks of the new replicas that have no ledger, and what came of that.
+    /// What [`crate::Staging`] asks of the new replicas that have no ledger, and what came of that.
     #[serde(skip)]
     pub to_stage: Option<Stage>,
     #[serde(flatten)]

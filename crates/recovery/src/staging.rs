@@ -6,11 +6,12 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all, ready};
 use kedge_books::Member;
 use kedge_peer::Network;
 use kedge_protocol::steps::{KeeperLook, Stage, WatchStaging};
-use kedge_protocol::{Connection, Refusal, Request};
+use kedge_protocol::{Connection, Connections, Refusal, Request};
 use kedge_trust::Fingerprint;
 use serde::Serialize;
 use tokio::time::sleep;
@@ -28,13 +29,19 @@ pub struct Staged {
     pub not_ready: Vec<String>,
 }
 
-/// Returns once each new replica of `preview` that has no ledger is ready, has failed, or is silent.
-/// They go on if this is dropped.
-pub async fn stage(preview: &Preview, network: Arc<dyn Network>) -> Staged {
-    let Some(step) = &preview.to_stage else {
-        return Staged::default();
+/// Ends once each new replica that has no ledger is ready, has failed, or is silent. They go on if this
+/// is dropped.
+pub type Staging = BoxFuture<'static, Staged>;
+
+/// Stages what `preview` names. The keepers are called on the `connections` of its look.
+pub(crate) fn stage(
+    preview: &Preview,
+    network: Arc<dyn Network>,
+    connections: Arc<Connections>,
+) -> Staging {
+    let Some(step) = preview.to_stage.clone() else {
+        return ready(Staged::default()).boxed();
     };
-    let connect = |node: &Member| Connection::new(network.clone(), node.clone());
     // A listed machine may read anyway, and must lose that right at once if it is removed.
     let is_unlisted =
         |one: &&Member| (preview.settings.sites.iter()).all(|(id, _)| *id != id_of(one));
@@ -44,15 +51,29 @@ pub async fn stage(preview: &Preview, network: Arc<dyn Network>) -> Staged {
         visitors: unlisted.map(|one| one.key).collect(),
         points: BTreeSet::new(),
     };
-    let look = &look.under(preview.identity);
-    let introduce = async |keeper| connect(keeper).ask(look, GONE_AFTER / 3).await;
+    restore_all(preview.identity, (look, step), network, connections).boxed()
+}
+
+async fn restore_all(
+    identity: Fingerprint,
+    (look, step): (KeeperLook, Stage),
+    network: Arc<dyn Network>,
+    connections: Arc<Connections>,
+) -> Staged {
+    // Of their own, since a late reply to the survey would end the call for the restore.
+    let connect = |node: &Member| Connection::new(network.clone(), node.clone());
+    let machines = Vec::from_iter(step.restorers.iter().map(connect));
+    machines.iter().for_each(Connection::warm);
+    let look = &look.under(identity);
+    let introduce = async |keeper| connections.to(keeper).ask(look, GONE_AFTER / 3).await;
     let _one_keeper_is_enough = join_all(step.keepers.iter().map(introduce)).await;
 
-    let restores = step.restorers.iter().enumerate().map(|(place, machine)| {
+    let restores = machines.into_iter().enumerate().map(|(place, machine)| {
         // Each begins with another keeper, so that no one link carries everything.
         let mut own = step.clone();
         own.keepers.rotate_left(place % step.keepers.len());
-        restore_on((connect(machine), connect(machine)), preview.identity, own)
+        let watched = connect(machine.peer());
+        restore_on((machine, watched), identity, own)
     });
     let mut staged = Staged::default();
     for (Member { name, .. }, result) in step.restorers.iter().zip(join_all(restores).await) {

@@ -333,7 +333,7 @@ impl Recovery {
     pub async fn preview(&self, flags: &Flags, out: Output) -> anyhow::Result<()> {
         let attempt = |plan| recovery::dry_run(plan, self.network());
         let attempt = |plan| self.with_opening(plan, attempt);
-        let (mut preview, handed_in) =
+        let ((mut preview, staging), handed_in) =
             (self.across_unattended_links(self.plan.clone(), attempt)).await?;
         preview.warnings.extend(handed_in);
         self.published.check_folder()?;
@@ -346,7 +346,7 @@ impl Recovery {
                 let path = path.display();
                 tracing::info!("{path} can be approved now, while the empty machines restore");
             }
-            preview.staged = recovery::stage(&preview, self.network()).await;
+            preview.staged = staging.await;
         }
         let text = format_args!("{preview}\n{}Nothing was changed.", preview.staged);
         out.print(&preview, text)

@@ -7,7 +7,7 @@ use kedge_api::query::{HistoryQuery, Query, StateQuery};
 use kedge_api::service::Service;
 use kedge_books::{Principal, Transaction};
 use kedge_protocol::Refusal;
-use kedge_recovery::{Plan, Preview, Refused, dry_run, stage};
+use kedge_recovery::{Plan, Preview, Refused, dry_run};
 use kedge_restore::{Options, Progress, Report, Sources, own_log, restore, write_sidecars};
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_store::{Disk, FileSource, MemoryDisk};
@@ -59,10 +59,8 @@ impl World {
     pub fn dry_run(&mut self, plan: &Plan) -> Result<Preview, Refused> {
         let (plan, network) = (plan.clone(), self.net.port(self.operator.key));
         self.command(async move {
-            let mut preview = dry_run(plan.clone(), network.clone()).await?;
-            if plan.proposes {
-                preview.staged = stage(&preview, network).await;
-            }
+            let (mut preview, staging) = dry_run(plan, network).await?;
+            preview.staged = staging.await;
             Ok(preview)
         })
     }
