@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::future::{pending, ready};
+use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use kedge_books::{Committed, Past};
 use kedge_history::Vetted;
 use kedge_protocol::{Checkpoint, Inclusion, Refusal};
-use kedge_store::snapshot::Staged;
+use kedge_store::snapshot::{Increment, Packer, Staged};
 use kedge_store::{
     Cut, Disk, Entry, HighWaterMark, Index, InterruptibleDisk, OpenPart, Sealer, SegmentFile,
 };
@@ -18,6 +19,7 @@ use kedge_tasks::{pool::Pool, watch};
 use kedge_trust::{Evidence, Fingerprint, Receipt, Seqno, leaf};
 use parking_lot::RwLock;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -138,12 +140,24 @@ struct Waiting {
     evidence: Evidence,
     /// Where the ledger records the same evidence, once it does.
     recorded: Option<Inclusion>,
-    /// `None` if the disk had no room for its pieces.
+    /// `None` if the disk had no room for its pieces, or they have yet to be written.
     staged: Option<Staged>,
     past: Option<Arc<Past>>,
 }
 
+/// An epoch's first snapshot, while another thread writes it.
+///
+/// On an empty disk that takes 17 s for 100 million accounts. If the task waited, it would seal nothing
+/// meanwhile, just when the banks send all that they have held back, and payments would stop again.
+struct Apart {
+    seqno: Seqno,
+    writing: JoinHandle<(Packer, Option<Staged>)>,
+    /// The cuts since, whose snapshots build on it.
+    later: Vec<(Seqno, Increment)>,
+}
+
 /// The rest of the ledger, as its sealer task sees it.
+#[derive(Clone)]
 pub struct Surroundings {
     pub disk: Arc<dyn Disk>,
     pub owner: Arc<dyn Owner>,
@@ -164,6 +178,7 @@ pub struct SealerTask {
     /// What had been taken from `entries`, and not fed, when it was told to rest.
     unfed: Vec<QueuedEntry>,
     waiting: VecDeque<Waiting>,
+    apart: Option<Apart>,
     seal_progress: watch::Sender<SealProgress>,
 }
 
@@ -200,6 +215,7 @@ impl SealerTask {
             ended: Vec::new(),
             unfed: Vec::new(),
             waiting: VecDeque::new(),
+            apart: None,
             seal_progress,
         };
         (task, feed, watched)
@@ -211,9 +227,9 @@ impl SealerTask {
         let resting = self.around.resting.clone();
         let mut batch = Vec::new();
         if let Some(cut) = first {
-            // On an empty disk that writes the whole state, and every bank needs a checkpoint to pay.
+            // That may copy the state, and every bank needs a checkpoint to pay.
             let ahead = (self.ahead_by(&[]), true);
-            (self, ()) = (self.slowly(ahead, &mut batch, move |task| task.stage(&cut))).await;
+            (self, ()) = (self.slowly(ahead, &mut batch, move |task| task.stage_first(&cut))).await;
         }
         let mut wanted = self.seal_progress.borrow().wanted.subscribe();
         loop {
@@ -223,6 +239,11 @@ impl SealerTask {
                 Some(errand) = self.errands.recv() => {
                     let ahead = (self.ahead_by(&batch), false);
                     (self, ()) = self.slowly(ahead, &mut batch, errand).await;
+                    continue;
+                }
+                written = Self::written(&mut self.apart) => {
+                    let ahead = (self.ahead_by(&batch), false);
+                    (self, ()) = self.slowly(ahead, &mut batch, |task| task.stack_on(written)).await;
                     continue;
                 }
                 () = ready(()), if !batch.is_empty() => {}
@@ -259,7 +280,23 @@ impl SealerTask {
             }
         }
         self.unfed.append(&mut batch);
+        if self.apart.is_some() {
+            let (packer, _) = Self::written(&mut self.apart).await;
+            self.sealer.take_back(packer);
+        }
         Some(self)
+    }
+
+    async fn written(apart: &mut Option<Apart>) -> (Packer, Option<Staged>) {
+        match apart {
+            Some(Apart { writing, .. }) => match writing.await {
+                Ok(written) => written,
+                Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+                // The runtime is shutting down.
+                Err(_) => pending().await,
+            },
+            None => pending().await,
+        }
     }
 
     /// A copy of the open part, which goes on through `unfed`.
@@ -414,8 +451,56 @@ impl SealerTask {
         Ok(())
     }
 
+    fn stage_first(&mut self, cut: &Cut) {
+        let Some(stage) = self.sealer.stage_apart(cut) else {
+            return self.stage(cut);
+        };
+        let around = self.around.clone();
+        let write = move || {
+            let mut lent = None;
+            let staged = write_snapshot(&around, |disk| {
+                let (packer, staged) = stage(disk);
+                lent = Some(packer);
+                staged
+            });
+            (lent.expect("it has run"), staged)
+        };
+        self.apart = Some(Apart {
+            seqno: cut.evidence.seqno,
+            writing: tokio::spawn(Pool::FirstSnapshot.run(write)),
+            later: Vec::new(),
+        });
+        self.await_evidence(cut, None);
+    }
+
+    /// Stages the cuts that have come while the `first` was written.
+    fn stack_on(&mut self, (packer, first): (Packer, Option<Staged>)) {
+        let Apart { seqno, later, .. } = self.apart.take().expect("it was being written");
+        self.sealer.take_back(packer);
+        let later = later.into_iter().map(|(seqno, cut)| {
+            let stacked = write_snapshot(&self.around, |disk| self.sealer.stack(disk, cut));
+            (seqno, stacked.flatten())
+        });
+        for (seqno, staged) in [(seqno, first)].into_iter().chain(later) {
+            if let Some(cut) = (self.waiting.iter_mut()).find(|it| it.evidence.seqno == seqno) {
+                cut.staged = staged;
+            }
+        }
+        self.report();
+    }
+
     fn stage(&mut self, cut: &Cut) {
-        let staged = write_snapshot(&self.around, |disk| self.sealer.stage(disk, cut));
+        let staged = match &mut self.apart {
+            Some(apart) => {
+                apart.later.push((cut.evidence.seqno, Increment::of(cut)));
+                None
+            }
+            None => write_snapshot(&self.around, |disk| self.sealer.stage(disk, cut)),
+        };
+        self.await_evidence(cut, staged);
+    }
+
+    fn await_evidence(&mut self, cut: &Cut, staged: Option<Staged>) {
         self.waiting.push_back(Waiting {
             evidence: cut.evidence,
             recorded: None,
@@ -476,7 +561,8 @@ impl SealerTask {
         self.seal_progress.send_modify(|progress| {
             progress.show(self.sealer.open_part());
             progress.unattested = unattested.map(|cut| cut.evidence).collect();
-            progress.unpublished = self.waiting.iter().find_map(|cut| cut.recorded.clone());
+            let recorded = self.waiting.iter().find_map(|cut| cut.recorded.clone());
+            progress.unpublished = recorded.filter(|_| self.apart.is_none());
         });
     }
 }

@@ -12,7 +12,7 @@ use crate::{
     entry::Entry,
     error::Result,
     segment::{Head, Manifest, OpenPart, SegmentBuilder},
-    snapshot::{Packer, Packing, Retention, Staged},
+    snapshot::{Increment, Packer, Packing, Retention, Staged},
 };
 
 /// Follows the committed log with a state of its own, and cuts it into segments.
@@ -139,6 +139,31 @@ impl Sealer {
         let outline = self.shadow.outline();
         let state = (self.shadow.state(), &outline);
         self.packer.stage(disk, cut, state)
+    }
+
+    /// [`Self::stage`] as work for another thread, if it would write or read a whole state. That has a copy of
+    /// the state, and the packer. Nothing more may be staged or published until [`Self::take_back`].
+    pub fn stage_apart(
+        &mut self,
+        cut: &Cut,
+    ) -> Option<impl FnOnce(&dyn Disk) -> (Packer, Result<Staged>) + use<>> {
+        self.packer.is_cold().then(|| {
+            let (outline, cut) = (self.shadow.outline(), cut.clone());
+            let (state, mut packer) = (self.state().clone(), std::mem::take(&mut self.packer));
+            move |disk: &dyn Disk| {
+                let staged = packer.stage(disk, &cut, (&state, &outline));
+                (packer, staged)
+            }
+        })
+    }
+
+    pub fn take_back(&mut self, packer: Packer) {
+        self.packer = packer;
+    }
+
+    /// See [`Packer::stack`].
+    pub fn stack(&mut self, disk: &dyn Disk, cut: Increment) -> Result<Option<Staged>> {
+        self.packer.stack(disk, cut)
     }
 
     /// See [`Packer::publish`].

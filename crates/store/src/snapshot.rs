@@ -15,7 +15,7 @@ mod retention;
 mod trickle;
 
 pub use file::{Listed, Packing, SnapshotFile, list, name, sidecar_name};
-pub use packer::{Packer, Staged};
+pub use packer::{Increment, Packer, Staged};
 pub use piece::PieceFile;
 pub use read::{assemble, copy, decode_delta, decode_piece, load, load_sharing, verify};
 pub use retention::Retention;

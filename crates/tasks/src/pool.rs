@@ -21,6 +21,8 @@ pub enum Pool {
     Orders,
     /// Seals segments and makes snapshots, at a low priority.
     Snapshots,
+    /// Writes a whole state while the sealer goes on, at the same priority.
+    FirstSnapshot,
     /// Introduces mirrors, which may come in their hundreds, at the same priority.
     Introductions,
     /// Restores a replica while the others serve, at a lower priority still.
@@ -32,6 +34,7 @@ pub enum Pool {
 static BLOCKS: LazyLock<ThreadPool> = LazyLock::new(|| pool("blocks", 4, 0));
 static ORDERS: LazyLock<ThreadPool> = LazyLock::new(|| pool("orders", 4, 0));
 static SNAPSHOTS: LazyLock<ThreadPool> = LazyLock::new(|| pool("snapshots", 2, 5));
+static FIRST_SNAPSHOT: LazyLock<ThreadPool> = LazyLock::new(|| pool("first snapshot", 2, 5));
 static INTRODUCTIONS: LazyLock<ThreadPool> = LazyLock::new(|| pool("introductions", 1, 5));
 static REJOINING: LazyLock<ThreadPool> = LazyLock::new(|| pool("rejoining", 4, 10));
 static SERVING: LazyLock<ThreadPool> = LazyLock::new(|| pool("serving", 8, 10));
@@ -51,6 +54,7 @@ impl Pool {
             Self::Blocks => (&BLOCKS, None),
             Self::Orders => (&ORDERS, None),
             Self::Snapshots => (&SNAPSHOTS, None),
+            Self::FirstSnapshot => (&FIRST_SNAPSHOT, None),
             Self::Introductions => (&INTRODUCTIONS, INTRODUCTION_PLACES.acquire().await.ok()),
             Self::Rejoining => (&REJOINING, None),
             Self::Serving => (&SERVING, None),

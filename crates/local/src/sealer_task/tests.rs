@@ -1,5 +1,5 @@
 use kedge_books::{Change, Directory, Executor, Request, Signer, State};
-use kedge_store::{EntryId, Head, Log, MemoryDisk, Payload};
+use kedge_store::{EntryId, Head, Log, MemoryDisk, PIECES, Payload};
 use kedge_trust::{Chain, Epoch, Format, LedgerId, ServiceKey, Term};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -74,14 +74,15 @@ fn at_first_cut() -> (Writes, Surroundings, Sealer, Cut) {
     };
     let head = Head::genesis(Format::NEWEST, ledger, key);
     let mut sealer = Sealer::new(State::empty(), head.clone(), None, None);
+    let (disk, identity) = (Arc::new(MemoryDisk::new(0)), head.key.fingerprint());
+    let mut log = Log::create(disk.clone(), head).unwrap();
     let mut feed_with = |request| {
         let (entry, committed) = writes.commit(request);
+        log.append(std::slice::from_ref(&entry)).unwrap();
         sealer.feed(&entry, Some(&committed))
     };
     feed_with(Request::Genesis { ledger, key });
     let cut = feed_with(snapshot_every(2)).unwrap();
-    let (disk, identity) = (Arc::new(MemoryDisk::new(0)), head.key.fingerprint());
-    let log = Log::create(disk.clone(), head).unwrap();
     let around = Surroundings {
         writer: Writer::spawn(disk.clone(), Arc::new(Node), identity, log),
         window: Arc::new(Window::new(sealer.open_part().head()).into()),
@@ -148,4 +149,56 @@ async fn readers_do_not_wait_for_an_epochs_first_snapshot() {
     drop(feed);
     let (sealer, backlog) = running.await.unwrap().unwrap().into_backlog();
     assert_eq!((sealer.state().seqno(), backlog.len()), (Seqno(2), 3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn segments_are_sealed_while_an_epochs_first_snapshot_is_written() {
+    let (mut writes, around, sealer, first) = at_first_cut();
+    let (disk, resting) = (around.disk.clone(), around.resting.clone());
+    let (release, held) = std::sync::mpsc::channel::<()>();
+    for held in std::iter::repeat_n(Arc::new(Mutex::new(held)), 16) {
+        let holding = Pool::FirstSnapshot.run(move || held.lock().recv());
+        assert!(timeout(Duration::ZERO, holding).await.is_err());
+    }
+    let (task, feed, mut progress) = SealerTask::new(around.clone(), sealer, None);
+    let running = tokio::spawn(task.run(Some(first.clone())));
+    let mut until = async |is_reached: &dyn Fn(&SealProgress) -> bool| {
+        let reached = timeout(Duration::from_secs(60), progress.wait_for(is_reached)).await;
+        reached.expect("the task got no further").unwrap().clone()
+    };
+    let mut commit = async |request| {
+        let (entry, committed) = writes.commit(request);
+        around.window.write().push(entry.clone());
+        around
+            .writer
+            .write(Write::Append(vec![entry.clone()]))
+            .await
+            .unwrap();
+        let room = feed.reserve(&entry).await.unwrap();
+        feed.send(entry, Some(committed), room);
+    };
+
+    commit(snapshot_every(1)).await;
+    let cuts = until(&|it| it.unattested.len() == 2).await.unattested;
+    commit(snapshot_every(100)).await;
+    for cut in &cuts {
+        commit(Request::Evidence(*cut)).await;
+    }
+    let sealed = until(&|it| it.unattested.is_empty()).await;
+    assert_eq!(sealed.open.head().start.seqno(), cuts[1].seqno);
+    assert!(sealed.unpublished.is_none() && disk.list(PIECES).unwrap_or_default().is_empty());
+
+    drop(release);
+    let Signer { key, ledger, epoch } = writes.signer;
+    for cut in cuts {
+        let Inclusion { tree, leaf, path } = until(&|it| it.unpublished.is_some())
+            .await
+            .unpublished
+            .unwrap();
+        let receipt = Receipt::sign(&key, ledger, epoch, tree.seqno, tree.root, &leaf, path);
+        feed.ask(move |task| task.publish(&receipt)).await.unwrap();
+        assert_eq!(until(&|_| true).await.snapshot.unwrap().0, cut);
+    }
+    resting.cancel();
+    running.await.unwrap().unwrap();
 }

@@ -16,7 +16,7 @@ use std::{
 
 use bytes::Bytes;
 use kedge_books::{Outline, State};
-use kedge_trust::{Evidence, Receipt, Seqno, leaf};
+use kedge_trust::{Evidence, Receipt, Seqno, leaf, merkle::Frontier};
 
 use super::{Packing, PieceFile, Retention, SnapshotFile, piece, retention, trickle::Trickle};
 use crate::{
@@ -76,6 +76,26 @@ pub struct Staged {
     files: Arc<BTreeSet<PieceFile>>,
 }
 
+/// What a snapshot takes from its cut, which is little beside the segment.
+#[derive(Debug)]
+pub struct Increment {
+    evidence: Evidence,
+    delta: Bytes,
+    manifest: Option<Bytes>,
+    end: Frontier,
+}
+
+impl Increment {
+    pub fn of(cut: &Cut) -> Self {
+        Self {
+            evidence: cut.evidence,
+            delta: cut.delta().clone(),
+            manifest: cut.manifest().map(|manifest| manifest.bytes().clone()),
+            end: cut.segment().frontier(),
+        }
+    }
+}
+
 impl Staged {
     /// The evidence that the snapshot waits for.
     pub fn evidence(&self) -> &Evidence {
@@ -101,6 +121,11 @@ impl Packer {
         self.snapshot_bytes
     }
 
+    /// Whether the next snapshot has to write or read a whole state.
+    pub fn is_cold(&self) -> bool {
+        self.sound.is_empty()
+    }
+
     /// Writes the files for a snapshot of `cut`, whose state and outline are given.
     ///
     /// After an error nothing is lost, and the next call starts afresh.
@@ -116,22 +141,30 @@ impl Packer {
             let reason = format!("the state at seqno {at} is no snapshot of seqno {cut}");
             return Err(Error::OutOfOrder(reason));
         }
-        // What fails here is tried again later, and this snapshot can do without it.
-        drop(self.tend(disk, evidence.seqno));
-        self.unneeded = None;
-        self.recheck(disk);
-        let next = self.next.take();
-        let follows =
-            |previous: &Packing| previous.end.seqno() == evidence.after && !cut.delta().is_empty();
-        let extended = match self.previous.take().filter(follows) {
-            Some(previous) => self.extend(disk, (previous, next), (state, outline), cut.delta())?,
-            None => None,
-        };
-        let (mut packing, files) = match extended {
+        let cut = Increment::of(cut);
+        let packed = match self.extend(disk, &cut, Some((state, outline)))? {
             Some(extended) => extended,
             None => self.rebase(disk, state, outline)?,
         };
-        packing.manifest = cut.manifest().map(|manifest| manifest.bytes().clone());
+        self.hold(disk, cut, packed)
+    }
+
+    /// [`Self::stage`] for a cut whose state has moved on. `None` if there is nothing to build on.
+    pub fn stack(&mut self, disk: &dyn Disk, cut: Increment) -> Result<Option<Staged>> {
+        let extended = self.extend(disk, &cut, None)?;
+        extended.map(|it| self.hold(disk, cut, it)).transpose()
+    }
+
+    /// Makes `files` durable, and builds on them from now on.
+    fn hold(
+        &mut self,
+        disk: &dyn Disk,
+        Increment {
+            evidence, manifest, ..
+        }: Increment,
+        (mut packing, files): (Packing, BTreeSet<PieceFile>),
+    ) -> Result<Staged> {
+        packing.manifest = manifest;
         disk::sync_folder(disk, PIECES)?;
         let files = Arc::new(files);
         let is_next = |file: &_| self.next.iter().any(|next| next.files.contains(file));
@@ -194,15 +227,23 @@ impl Packer {
             || (self.next.iter()).any(|next| next.unwritten.has_due(seqno))
     }
 
-    /// Stacks `delta` on `packing`, or on the `next` base if that is whole. Gives `None` if a file
-    /// to build on is bad.
+    /// Stacks the delta of `cut` on the snapshot before, or on the next base if that is whole. Gives `None`
+    /// if there is none, or a file of it is bad. With the state `at_cut`, it may begin another base.
     fn extend(
         &mut self,
         disk: &dyn Disk,
-        (mut packing, mut next): (Packing, Option<NextBase>),
-        (state, outline): (&State, &Outline),
-        delta: &[u8],
+        cut: &Increment,
+        at_cut: Option<(&State, &Outline)>,
     ) -> Result<Option<(Packing, BTreeSet<PieceFile>)>> {
+        // What fails here is tried again later, and this snapshot can do without it.
+        drop(self.tend(disk, cut.evidence.seqno));
+        self.unneeded = None;
+        self.recheck(disk);
+        let (mut next, delta) = (self.next.take(), &cut.delta);
+        let follows = |it: &Packing| it.end.seqno() == cut.evidence.after && !delta.is_empty();
+        let Some(mut packing) = self.previous.take().filter(follows) else {
+            return Ok(None);
+        };
         if let Some(whole) = next.take_if(|next| next.unwritten.is_done()) {
             packing.outline = whole.outline;
             packing.deltas.drain(..whole.replaces);
@@ -220,8 +261,9 @@ impl Packer {
         self.sound.push_back(delta_file);
         files.insert(delta_file);
         packing.deltas.push(delta_file);
-        packing.end = outline.frontier.clone();
+        packing.end = cut.end.clone();
         self.next = next.or_else(|| {
+            let (state, outline) = at_cut?;
             let changed = PieceFile::all_in(outline).filter(|file| !files.contains(file));
             let span = span_if_due(&packing, &base, cost(changed))?;
             let (outline, files, bytes_of) = as_base(state, outline);
