@@ -53,6 +53,10 @@ When two regions fell silent and nobody acted, the last Rust bank paid after 2.2
 | New keepers verified old history at about 30 MB/s each | throughout | Their [short reads](../decisions/what-a-link-has-to-spare.md) used most of the archive's processors. So it was busy in every run, and we did not wait for the import's command to end |
 | "The archive is late", 3 s after the opening | all three | The opening is dated before the outage, and had not yet been uploaded |
 
+## At full size
+
+**The question,** written before machines were borrowed again. What did each change gain, and do the times hold with 200 GB, 560 million ids, format 5 and signed orders? The archive needs 14 machines for that.
+
 ## Method
 
 Virtual machines on shared hosts, AMD EPYC, joined by tunnels that use their cores. Speeds vary from run to run, and processors by up to a factor of 2. Nodes and banks have 8 cores and 32 GB.
