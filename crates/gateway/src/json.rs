@@ -34,7 +34,7 @@ const JSON: &str = "application/json";
 const ANY_BANK: &str = "bank";
 
 /// These are passed on as they come, and so are their replies.
-const READS: [&str; 13] = [
+const READS: [&str; 14] = [
     "/v1/accounts",
     "/v1/accounts/{id}",
     "/v1/channels",
@@ -43,6 +43,7 @@ const READS: [&str; 13] = [
     "/v1/controls",
     "/v1/day",
     "/v1/days/{date}",
+    "/v1/days/{date}/receipts",
     "/v1/openapi.json",
     "/v1/payments/{id}",
     "/v1/recoveries",
