@@ -182,6 +182,8 @@ def test_an_idle_ledger_closes_one_date_after_a_long_outage(site):
     for unclosed in dates[1:]:
         status, reply = service.ask(f"/v1/days/{unclosed}")
         expect(status == 404, f"no closing of {unclosed}", reply)
+    passed_over = kedge("day", "close", dates[1], "--dir", service.office, "--timeout", LONG)
+    expect(passed_over.names("has no closing"), "no word that it has closed", passed_over)
 
 
 def test_the_first_day_after_an_upgrade_opens_with_the_balances(site):

@@ -74,6 +74,10 @@ def test_a_bank_pays_decides_cancels_and_reads_through_a_recovery(site):
     (site.dir / "chain").write_bytes(ask(payee, f"/v1/identity/chain?seqno={first[0]['seqno']}"))
     proof = "--identity", service.identity, "--chain", site.dir / "chain", site.dir / "rent"
     assert kedge("verify", *proof).json["transaction"]["id"] == "rent"
+    closed = kedge("day", "close", "--dir", service.office, "--timeout", LONG).json["closed"]
+    (site.dir / "day").write_text(json.dumps(ask(payer, f"/v1/days/{closed}/receipts")))
+    proved = kedge("verify", "--identity", service.identity, site.dir / "day")
+    assert proved.json["closing"] == ask(payer, f"/v1/days/{closed}")
     assert ask(payer, "/v1/controls/stop", "") == {"applied": 1}
     assert statuses(pay(payer, payment("late"))) == ["bank_stopped"]
 

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use kedge_books::{Change, ClosedDay, Date, DayRule, Position};
 use kedge_client::Client;
 use kedge_client::wire::BusinessDay;
@@ -18,6 +18,8 @@ use crate::admin::folder;
 use crate::output::Output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A bare time of day that lies further beyond the scheduled end is more likely meant to be before it.
+const NEAR_MILLIS: u64 = 12 * 3600 * 1000;
 const HEADER: [&str; 9] = [
     "date", "bank", "currency", "with", "opening", "paid", "received", "held", "closing",
 ];
@@ -98,7 +100,12 @@ fn in_words(BusinessDay { date, ends }: BusinessDay) -> String {
 
 async fn close(date: Option<Date>, changer: &Changer, out: Output) -> anyhow::Result<()> {
     let client = changer.connection.client()?;
-    let date = date.unwrap_or(client.day().await?.date);
+    let open = client.day().await?.date;
+    let date = date.unwrap_or(open);
+    if date < open {
+        // It is a repeat only if that date has a closing.
+        client.closing(date).await?;
+    }
     let changes = [Change::CloseDay { date }];
     if changer.only_plans() {
         return changer.apply(&changes, "", out).await;
@@ -129,15 +136,32 @@ async fn postpone(until: Until, changer: &Changer, out: Output) -> anyhow::Resul
     let date = client.day().await?.date;
     let until = match until {
         Until::Exactly(time) => time,
-        Until::Local(TimeOfDay(minute)) => {
+        Until::Local(time) => {
             let rule = client.directory().await?.day_rule.unwrap_or_default();
-            let scheduled = rule.end_of(date);
-            let later = DayRule { minute, ..rule };
-            later.end_of(later.date_at(scheduled))
+            next_after_the_end(rule, date, time)?
         }
     };
     let done = in_words(BusinessDay { date, ends: until });
     (changer.apply(&[Change::PostponeDay { date, until }], &done, out)).await
+}
+
+/// When the zone's clock first reads `time` after the scheduled end of `date`.
+///
+/// An operator gives the usual end, to take a postponement back. That would mean tomorrow's, and only
+/// approvals could bring the closing on again.
+fn next_after_the_end(rule: DayRule, date: Date, time: TimeOfDay) -> anyhow::Result<Time> {
+    let scheduled = rule.end_of(date);
+    let later = DayRule {
+        minute: time.0,
+        ..rule.clone()
+    };
+    let until = later.end_of(later.date_at(scheduled));
+    ensure!(
+        until.millis().saturating_sub(scheduled.millis()) <= NEAR_MILLIS,
+        "{date} is scheduled to end at {rule}, so {time} would put it off by over 12 hours. If you \
+         mean that, give --until {until}. To end it sooner, use `kedge day close`"
+    );
+    Ok(until)
 }
 
 impl Report {
@@ -211,4 +235,25 @@ fn rows(day: &ClosedDay) -> impl Iterator<Item = [String; 9]> {
         });
         [whole.map(ToString::to_string)].into_iter().chain(shares)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bare_time_is_never_taken_for_most_of_a_day_later() {
+        let until = |time: &str| {
+            let rule = DayRule {
+                minute: 18 * 60,
+                ..DayRule::default()
+            };
+            let until =
+                next_after_the_end(rule, "2027-01-31".parse().unwrap(), time.parse().unwrap());
+            until.ok().map(|it| it.to_string())
+        };
+        assert_eq!(until("19:30").unwrap(), "2027-01-31T19:30:00.000Z");
+        assert_eq!(until("01:00").unwrap(), "2027-02-01T01:00:00.000Z");
+        assert_eq!([until("18:00"), until("17:30")], [None, None]);
+    }
 }
