@@ -26,6 +26,15 @@ Below that there is no proof, and this design is late sooner. A payment waits fo
 
 The alarm then says so. Uploads that overlap would close most of that gap. That has not been tried, so it is still a known issue.
 
+These ways were worked out on paper, for requests of 3 s and a segment every 5 s. None was built or measured.
+
+| way | the longest wait | why it is not enough |
+| --- | --- | --- |
+| Fewer requests in a row in each upload | about 27 s, with two left besides the segments' own | Segments are stored in order, which takes 3 s of every 5. So each upload finds three waiting. |
+| Several whole uploads at once | about 17 s | Each sends again what another has under way, which makes a narrow link later still. |
+| An unconfirmed end with all that is late | about 10 s | It sends every payment twice, and a reader takes it only if it follows the newest run. |
+| A pipeline: each segment's checks begin as it is sealed, and only the stores are in order | about 11 s | It is the one to build. It replaces the uploader's turns and its watch, and still falls behind once a store takes longer than a segment takes to fill. |
+
 **Cost.** The alarm is on while a new archive is filled with a long history. A restart may cost a few more small uploads. The marker is read once more for each segment.
 
 **Tests.** `field/archive/test_late_archive.py`, those in `arrears.rs`, and `deploy/alerts.test.yml`.
