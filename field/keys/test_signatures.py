@@ -115,6 +115,11 @@ def test_a_ledger_whose_time_has_leapt_takes_orders_that_are_dated_by_it(site):
     assert desk.run(*PAY, "--id", "command", "--sign-ahead", 7200).ok
     with desk.client(sign_ahead=7200) as bank:
         assert bank.pay([Payment("A", "B", 1, "EUR", id="python")])[0].settled
+    # The same settings are too large once the clocks have begun to catch up.
+    assert desk.run(*PAY, "--id", "later command", "--sign-ahead", 9000).ok
+    with desk.client(sign_ahead=9000) as bank:
+        assert bank.pay([Payment("A", "B", 1, "EUR", id="later python")])[0].settled
+    assert code(desk.run(*PAY, "--id", "too little", "--sign-ahead", 600)) == "order_untimely"
     service.operate("policy", "--allow-unsigned", "bank", "--sign-ahead", 7200)
 
 

@@ -9,7 +9,7 @@
 | A key in a token | It is rustls's `SigningKey`, for handshakes and orders alike. Both run on a blocking thread | A second key for orders only. The one in the file would be listed too, and so could sign |
 | Slow hardware | The batcher and the gateway wait until the key is free, and only then gather | Gathering first. All 16 channels then queue for the key, with a few payments each: 80 ms at 200 a second, by calculation |
 | Refusals | All are 403, which both clients already took to say nothing of an earlier attempt | A list of codes in each client |
-| A ledger whose time has leapt | An exempt author's request is booked unsigned. One who must sign gives an offset himself | Following `error.now`. An intruder would get orders that are good next year |
+| A ledger whose time has leapt | An exempt author's request is booked unsigned. One who must sign gives the largest offset himself, and follows `error.now` within that | Following `error.now` freely: an intruder would get orders that are good next year. A fixed offset: the ledger's time stands still, so a model that tested it was refused 15 minutes later |
 | Who is exempt in a new service | Nobody. `kedge cluster up` exempts all, but does not write that into its `cluster.toml`, which people copy | Telling real machines from others by their addresses |
 
 **Limit.** A test copy that 0.5.0 imported has a certificate with no scope until its next recovery. An intruder there can tell a client that starts anew that it is the original. So a bank should not use its real key on such a copy.

@@ -83,9 +83,9 @@ class Client(ById):
     but nothing proves what a mirror says: turn it on only for a reader that acts on nothing
     (journal/bugs/balances-from-a-lying-mirror.md).
 
-    It signs each write with `key`, dated `sign_ahead` seconds ahead of this machine's clock. Set
-    that only if the operators say that the ledger's time has leapt, since an intruder can keep such
-    an order until its ids are forgotten (journal/decisions/signing-clients.md).
+    It signs each write with `key`, dated up to `sign_ahead` seconds ahead of this machine's clock.
+    Set that only if the operators say that the ledger's time has leapt, since an intruder can keep
+    such an order until its ids are forgotten (journal/decisions/signing-clients.md).
 
     `timeout` bounds the silence of one node, and `patience` the retries of one call, in seconds.
     """
@@ -314,7 +314,7 @@ class Client(ById):
         deadline = began + self._patience + hold
         in_doubt, is_repeated, stay = False, False, 0.0
         precondition = "new" if data is not None and path in CONDITIONAL else None
-        order, previous, has_changed_signer = None, None, False
+        order, previous, has_changed_signer, has_changed_date = None, None, False, False
         while node := route.connect(began, deadline):
             sent_at, signer = time.monotonic(), node.signer
             headers = {"Kedge-Authorship": "true"} if path.endswith("/receipt") else {}
@@ -344,6 +344,13 @@ class Client(ById):
                     raise _given_up(_refusal(response), in_doubt)
                 if response.status == 403 and node.signer != signer and not has_changed_signer:
                     has_changed_signer = signer is not None
+                    continue
+                if (
+                    response.code == "order_untimely"
+                    and self._author.follow(response.json()["error"].get("now"))
+                    and not has_changed_date
+                ):
+                    order, has_changed_date = None, True
                     continue
                 if response.is_definite:
                     refusal = _refusal(response)

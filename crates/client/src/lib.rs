@@ -114,9 +114,9 @@ pub struct Settings {
     /// It signs each handshake and each write, and may block. Every write is one order, so send single
     /// payments through a [`Batcher`].
     pub hardware_key: Option<Arc<dyn SigningKey>>,
-    /// Date orders this many seconds ahead of this machine's clock, or behind it if negative.
+    /// Date orders up to this many seconds ahead of this machine's clock, or behind it if negative.
     ///
-    /// That gets them taken by a ledger whose time has leapt. It is 0, and never follows a replica's word,
+    /// That gets them taken by a ledger whose time has leapt. It is 0, and no replica's word goes beyond it,
     /// because an intruder can keep an order that is dated ahead until its ids are forgotten. Set it only
     /// on the operators' word (journal/decisions/signing-clients.md).
     pub sign_ahead: i64,
@@ -172,7 +172,7 @@ pub struct Client {
     places: Arc<Mutex<Places>>,
     _last_save: Arc<LastSave>,
     patience: Duration,
-    sign_ahead: i64,
+    sign_ahead: Arc<orders::Ahead>,
     is_forced: bool,
     /// Whether its writes take no precondition, and so can alter nothing.
     only_restates: bool,
@@ -188,7 +188,7 @@ impl Client {
             route: Arc::new(route),
             places: Arc::default(),
             patience: settings.patience,
-            sign_ahead: settings.sign_ahead,
+            sign_ahead: orders::Ahead::by_at_most(settings.sign_ahead).into(),
             is_forced: false,
             only_restates: false,
             trusts_mirrors: settings.trusts_mirrors,

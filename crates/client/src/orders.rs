@@ -3,6 +3,7 @@
 //! A second order for one request is as harmless as a second attempt: its ids, or its turn on a
 //! channel, are the same. Changes have neither, so an order of changes works once, and each attempt has its own.
 
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
@@ -79,6 +80,34 @@ impl Sealed {
     }
 }
 
+/// How far orders are dated ahead of this machine's clock, in milliseconds.
+///
+/// A ledger's time that has leapt stands still until the clocks catch up. So a fixed offset would be too
+/// large after ten minutes. It follows the ledger's word, but never beyond what the bank has allowed.
+pub(crate) struct Ahead {
+    most: i64,
+    current: AtomicI64,
+}
+
+impl Ahead {
+    pub(crate) fn by_at_most(seconds: i64) -> Self {
+        let most = seconds.saturating_mul(1000);
+        let current = most.into();
+        Self { most, current }
+    }
+
+    fn date(&self, clock: Time) -> Time {
+        Time::from_millis((clock.millis()).saturating_add_signed(self.current.load(Relaxed)))
+    }
+
+    /// Takes in the `ledger`'s time, from the refusal of an order. Says whether a new order may help.
+    pub(crate) fn follow(&self, ledger: Time, clock: Time) -> bool {
+        let ahead = ledger.millis() as i64 - clock.millis() as i64;
+        (self.current).store(ahead.clamp(self.most.min(0), self.most.max(0)), Relaxed);
+        self.most != 0
+    }
+}
+
 /// Why an attempt was not made.
 pub(crate) enum Unsigned {
     /// The identity has changed since the node was checked.
@@ -109,11 +138,7 @@ impl Client {
             return Ok(());
         };
         signer.scope = self.scope(era, signer.scope)?;
-        let (now, ahead) = (
-            Time::from(SystemTime::now()),
-            self.sign_ahead.saturating_mul(1000),
-        );
-        let signed = Time::from_millis(now.millis().saturating_add_signed(ahead));
+        let signed = self.sign_ahead.date(SystemTime::now().into());
         if !asked.works_once()
             && (write.order.as_ref()).is_some_and(|it| it.will_do(&signer, signed))
         {
@@ -222,6 +247,19 @@ mod tests {
             assert_eq!(case["root"], order.root.to_string(), "{}", case["name"]);
             assert_eq!(case["atomic"], order.is_atomic, "{}", case["name"]);
         }
+    }
+
+    #[test]
+    fn the_ledgers_time_dates_orders_only_as_far_as_the_bank_allows() {
+        let second = |count: u64| Time::from_millis(count * 1000);
+        let date = |most, ledger| {
+            let ahead = Ahead::by_at_most(most);
+            ahead.follow(second(ledger), second(100));
+            ahead.date(second(100)).millis() / 1000
+        };
+        assert_eq!([10, 130, 900].map(|it| date(50, it)), [100, 130, 150]);
+        assert_eq!([10, 70, 900].map(|it| date(-50, it)), [50, 70, 100]);
+        assert_eq!([10, 900].map(|it| date(0, it)), [100, 100]);
     }
 
     #[test]

@@ -16,7 +16,7 @@
 //! A pause ends as soon as a node that has not failed since says that it leads, or that it commits.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use bytes::Bytes;
@@ -106,7 +106,7 @@ impl Client {
         let (started, writes) = (Instant::now(), is_write(body.as_ref()));
         let needs_replica = writes || !self.trusts_mirrors;
         let (mut in_doubt, mut pauses) = (false, Pauses::default());
-        let mut has_changed_signer = false;
+        let (mut has_changed_signer, mut has_changed_date) = (false, false);
         let mut request = Request {
             path,
             body,
@@ -153,6 +153,15 @@ impl Client {
                 }
                 Err(failure) => failure,
             };
+            if let Failure::Answered { problem, .. } = &failure
+                && failure.code() == Some(Code::OrderUntimely)
+                && let Some((ledger, write)) = problem.now.as_deref().zip(request.body.as_mut())
+                && self.sign_ahead.follow(*ledger, SystemTime::now().into())
+                && !std::mem::replace(&mut has_changed_date, true)
+            {
+                write.order = None;
+                continue;
+            }
             let was_asking = request.body.as_ref().is_some_and(Write::is_asking);
             let is_renewed = !self.only_restates
                 && (request.body.as_mut()).is_some_and(|write| write.renew(&failure));

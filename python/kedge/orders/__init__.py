@@ -10,6 +10,7 @@ import secrets
 import struct
 import time
 from dataclasses import dataclass, replace
+from datetime import datetime
 from pathlib import Path
 
 from kedge.model import Scope
@@ -42,7 +43,8 @@ class Author:
     """Signs for one client. `why_not` says what last kept it from that."""
 
     def __init__(self, key: Path, folder: Folder, ahead: int) -> None:
-        self._path, self._folder, self._ahead = key, folder, ahead
+        self._path, self._folder = key, folder
+        self._ahead = self._most_ahead = 1000 * ahead
         self._scope: tuple[int, Scope] | None = None
         self._key: tuple[Link, bytes] | None = None
         self.why_not = ""
@@ -58,7 +60,7 @@ class Author:
         if not (on.is_replica and on.signer):
             return None
         signer = replace(on.signer, scope=self._scope_for(on.era, on.signer.scope))
-        now = time.time_ns() // 1_000_000 + 1000 * self._ahead
+        now = time.time_ns() // 1_000_000 + self._ahead
         last = last if last and not last.works_once else None
         if last and last.signer == signer and 0 <= now - last.signed < RENEWED_AFTER:
             return last
@@ -78,6 +80,18 @@ class Author:
             return None
         headers = {"Kedge-Order": _text(signed), "Kedge-Seed": _text(seed)}
         return Order(headers, signer, now, works_once)
+
+    def follow(self, ledger_time: str | None) -> bool:
+        """Takes in the time in an order's refusal, and says whether a new order may help.
+
+        A ledger's time that has leapt stands still until the clocks catch up, so a fixed offset
+        would be too large after ten minutes. No word takes it beyond what the bank has allowed.
+        """
+        if not (ledger_time and self._most_ahead):
+            return False
+        ahead = int(1000 * (datetime.fromisoformat(ledger_time).timestamp() - time.time()))
+        self._ahead = sorted((0, ahead, self._most_ahead))[1]
+        return True
 
     def _scope_for(self, era: int, told: Scope) -> Scope:
         """A bank uses one key for a test copy too. An intruder there says that it is the real

@@ -66,7 +66,7 @@ pub struct Connection {
     /// A token is opened once, however many clients a command makes.
     #[arg(skip)]
     hardware_key: OnceLock<Option<Arc<dyn SigningKey>>>,
-    /// Date your signature this far ahead, if the operators say that the ledger's time has leapt
+    /// Date your signature up to this far ahead, if the operators say that the ledger's time has leapt
     #[arg(
         long,
         value_name = "SECONDS",
