@@ -104,8 +104,11 @@ def test_a_change_waits_until_the_keepers_are_upgraded(site):
     assert within(LONG, lambda: has_alarm(service, "keeper3 runs an earlier release"))
     service.pay(1)
     assert heard(service)["listed"] == list(KEEPERS[:3])
-    restart(service, "keeper3")
+    # The change may begin at once, and the old certificate then shows no node's status.
+    service.stop("keeper3")
+    service.start("keeper3")
     assert within(LONG, lambda: listed(service) == KEEPERS[:4])
+    assert within(LONG, lambda: service.status("keeper3").get("state") == "open")
     service.pay(1)
     assert service.balance() == service.paid
 
