@@ -17,12 +17,12 @@ Users' pages linked into this journal 48 times. Tests read two things in the man
 
 | part | before | after |
 | --- | --- | --- |
-| what an operator reads before going live | 14,400 | 2,900 |
+| what an operator reads before going live | 14,400 | 3,000 |
 | a disaster | 3,500, in the runbook | 560 |
 | designs | 27,000 | 3 pages; the rest is in `designs/` |
 | figures | 8,400, of five releases | 1 page; the rest is in `measurements/earlier-figures-*` |
 | formats | 14,700 | unchanged, but for what format 5 adds |
-| all of `docs/` | 93,000 | 38,300 |
+| all of `docs/` | 93,000 | 38,300, and 43,000 with the pages on signatures and the business day |
 
 The formats were left alone. They are tables of bytes with no reasons in them, and the Python verifier was written from them.
 
