@@ -9,7 +9,7 @@ use super::{Machine, Step, require};
 use crate::round::Obstacle;
 
 impl Machine {
-    fn heeds_archives(&self) -> bool {
+    pub(super) fn heeds_archives(&self) -> bool {
         !(self.plan.without_archive || self.plan.is_copy())
     }
 

@@ -178,6 +178,10 @@ impl Machine {
     pub(super) fn check_archives_read(&self, is_fenced: bool) -> Result<(), Refusal> {
         let mut unread = self.unread_archives(is_fenced);
         unread.extend(self.unset_archive());
+        self.check_none_is_unread(unread)
+    }
+
+    pub(super) fn check_none_is_unread(&self, unread: Vec<String>) -> Result<(), Refusal> {
         if unread.is_empty() || self.plan.without_archive || self.plan.is_drill() {
             return Ok(());
         }

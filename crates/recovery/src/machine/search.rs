@@ -150,7 +150,9 @@ impl Machine {
         let is_shown = |floor| self.compared(best.signed.end, floor) == Some(Some(true));
         let lacks_floor = !self.plan.floor.is_none_or(is_shown);
         // The archive's reader may have had no disk to set against a history that is disputed.
-        let is_disputed = self.sources.best_merge.is_none()
+        let is_unranked = self.sources.best_merge.is_none()
+            || (offers.iter()).any(|(id, one)| self.missed_by_the_merge(id, one).is_some());
+        let is_disputed = is_unranked
             && !best.is_on_disk
             && best
                 .warnings
@@ -159,8 +161,8 @@ impl Machine {
             && (!self.sources.keepers.is_empty()
                 || (offers.iter()).any(|(id, one)| one.is_on_disk && *id != holder));
         // The floor names a history that the best one may merely go on from.
-        let wants_fork = self.sources.best_merge.is_none()
-            && (best.forks.iter()).any(|fork| Some(fork.end) == self.plan.floor);
+        let wants_fork =
+            is_unranked && (best.forks.iter()).any(|fork| Some(fork.end) == self.plan.floor);
         if !holds_all || lacks_floor || is_disputed || wants_fork || self.has_unread_keeper() {
             self.merge(Some(holder), &offers, is_fenced)?;
         }
@@ -234,9 +236,7 @@ impl Machine {
     }
 
     fn best_of(&self, offers: &[(ReplicaId, Found)]) -> Option<(ReplicaId, Found)> {
-        let is_fresh = |(id, found): &&(ReplicaId, Found)| {
-            !self.sources.merged.contains(&(*id, found.signed.end))
-        };
+        let is_fresh = |(id, found): &&(ReplicaId, Found)| !self.is_merged(id, found);
         let merge = self.sources.best_merge.iter();
         // A merge that ends in a machine's own log leaves the faster way to that log open.
         let equal = merge.clone().flat_map(|(_, merged)| {
@@ -257,12 +257,26 @@ impl Machine {
         &'a self,
         offers: &'a [(ReplicaId, Found)],
     ) -> impl Iterator<Item = (ReplicaId, Checkpoint)> {
-        let ends = offers.iter().map(|(id, found)| (*id, found.signed.end));
-        let merge = self.sources.best_merge.iter();
-        (ends
-            .chain(self.keepers_ends())
-            .filter(|pair| !self.sources.merged.contains(pair)))
-        .chain(merge.map(|(id, found)| (*id, found.signed.end)))
+        let fresh = offers.iter().filter(|(id, one)| !self.is_merged(id, one));
+        let of_keepers = (self.keepers_ends()).filter(|pair| !self.sources.merged.contains(pair));
+        let found = fresh.chain(&self.sources.best_merge);
+        (found.map(|(id, one)| (*id, one.signed.end))).chain(of_keepers)
+    }
+
+    fn is_merged(&self, id: &ReplicaId, offer: &Found) -> bool {
+        self.sources.merged.contains(&(*id, offer.signed.end))
+            && self.missed_by_the_merge(id, offer).is_none()
+    }
+
+    /// Why the last merge could not read the archive, if that is where `offer` was found.
+    ///
+    /// A search finds the day's payments in the archive, and the disks end last night. One read then fails in
+    /// the merge, which ranks the disks alone. Its answer would stand for the archive's too.
+    fn missed_by_the_merge(&self, id: &ReplicaId, offer: &Found) -> Option<&String> {
+        let (merger, _) = self.sources.best_merge.as_ref()?;
+        let archived = self.rounds.merges.answers.get(merger)?.archived.as_ref()?;
+        let is_archived = !offer.is_on_disk && self.sources.archive_readers.contains(id);
+        (archived.as_ref().err()).filter(|_| is_archived && self.heeds_archives())
     }
 
     /// Whether `found` holds each of `points`. The banks' claims are compared in the same call.
@@ -336,6 +350,8 @@ impl Machine {
         let reader = holder.or(reports.keys().copied().find(|id| self.is_live(id)));
         let has_news = !covered.is_subset(&self.sources.merged) || self.has_unread_keeper();
         let Some(reader) = reader.filter(|_| has_news) else {
+            let missed = (offers.iter()).find_map(|(id, one)| self.missed_by_the_merge(id, one));
+            self.check_none_is_unread(Vec::from_iter(missed.cloned()))?;
             self.await_mirrors()?;
             self.check_not_succeeded(&Fate::NoneRecorded)?;
             return Err(self.no_ledger(is_fenced).into());

@@ -156,6 +156,16 @@ fn a_deposed_leaders_entries_on_a_spare_give_way_to_the_archives_commit_point() 
     );
 }
 
+#[test]
+fn a_merge_that_cannot_read_the_archive_does_not_drop_what_a_search_found_there() {
+    let mut world = World::of(&[None, None, None], &[Some(log(3, "axy", 1)), None, None]);
+    (world.archive, world.fails_merges) = (Some((log(2, "ab", 2), true)), true);
+    let failing = disaster(world, &[0, 1, 2], "ab");
+    let sound = search(failing.clone(), HasDiscoveries::All);
+    assert!(sound.discoveries().is_empty(), "nothing may happen");
+    check_needed(&failing, &[(UnreadIsNotEmpty, ALL_FOUND_IS_KEPT)]);
+}
+
 /// The leader logged `xy` alone. The others went on with `b`, and are destroyed.
 #[test]
 fn a_loss_begins_before_a_deposed_leaders_tail() {

@@ -223,7 +223,8 @@ impl Nodes<'_> {
         let archive = world
             .archive
             .clone()
-            .filter(|(_, is_readable)| *is_readable && step.reads_archive);
+            .filter(|(_, is_readable)| *is_readable && step.reads_archive)
+            .filter(|_| !(world.fails_merges && merge.is_some()));
         logs.extend(archive.iter().map(|(now, _)| {
             let first = self.first_upload.get_or_insert(now.clone()).clone();
             let is_fresh = self.without != Some(TheArchiveIsAskedAgain);

@@ -91,6 +91,8 @@ pub struct World {
     pub late_upload: Option<Log>,
     /// With whether it can be read.
     pub archive: Option<(Log, bool)>,
+    /// Whether it fails every merge, although searches read it.
+    pub fails_merges: bool,
     pub later_epoch: Option<LaterEpoch>,
     /// The first identity is number 0, and is not among these.
     pub successors: Vec<Identity>,
