@@ -245,7 +245,8 @@ fn first(segment: &Sealing<'_>) -> v2::Manifest {
         },
     };
     let is_upgrade = segment.head.start.size() > 0;
-    let parts = segment.state.parts().filter(|_| is_upgrade);
+    // The day is small, and would wait behind the last chunk, which is the largest part.
+    let parts = (segment.state.parts()).filter(|part| is_upgrade && *part != Part::Day);
     v2::Manifest {
         rotation: parts.map(waiting).collect(),
         began: segment.head.start.size(),
