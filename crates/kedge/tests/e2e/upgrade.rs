@@ -116,7 +116,12 @@ fn wait_for_format_2(cluster: &Cluster) {
 
 /// A proof from format 1, or from within the upgrade, would hold hashes that can be guessed.
 fn check_that_proofs_begin_where_the_upgrade_ends(cluster: &Cluster, ledger: &[Value]) {
-    let upgrade = ledger.iter().rfind(|found| found["kind"] == "upgrade");
+    let mut upgrades = ledger.iter().filter(|found| found["kind"] == "upgrade");
+    // A later upgrade follows only salted leaves.
+    let first = upgrades.next().unwrap();
+    let upgrade = upgrades
+        .rfind(|it| it["format"] == first["format"])
+        .or(Some(first));
     let end = upgrade.unwrap()["seqno"].as_u64().unwrap();
     let (bank, url) = (cluster.bank("bank01"), cluster.leader().url);
     for from in end - 70..=end {
