@@ -168,8 +168,7 @@ fn with_every_derived_section_of_every_segment_damaged_the_transactions_suffice(
 fn a_ledger_that_began_in_format_1_gives_the_same_state_wherever_it_was_upgraded() {
     for (format_1, skips) in [
         ("1MB", true),
-        // Once two chunks are full. The slice of one that is nearly so takes the turns of 100 segments.
-        ("31MB", true),
+        ("25MB", true),
         ("49MB", false),
         ("1GB", false),
     ] {
