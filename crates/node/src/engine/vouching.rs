@@ -11,10 +11,12 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_protocol::keeper::AskLineage;
 use kedge_protocol::{MayBeVouchedFor, Request as _};
 use kedge_rules::clearance::Clearance;
 use kedge_rules::quorum::Quorum;
-use kedge_tasks::gather;
+use kedge_tasks::{gather, offload};
+use kedge_trust::{Anchor, Lineage, Link};
 use tokio::time::sleep;
 
 use super::{Engine, opened};
@@ -36,6 +38,9 @@ pub async fn run(engine: Arc<Engine>) {
     }
     engine.vouching.has_gathered.store(true, SeqCst);
     while engine.lacks_word() {
+        if engine.fetch_succession().await {
+            continue;
+        }
         if engine.majority_rules_out_a_word().await {
             return engine.vouching.is_ruled_out.store(true, SeqCst);
         }
@@ -60,14 +65,57 @@ impl Engine {
         let (core, directory) = (&self.core, self.core.directory.load());
         let (records, state) = (directory.lineage(), core.host.durable_state.get());
         let noted = state.lineages.get(&core.identity);
-        let lacks_succession = core.chain.links().last().is_some_and(|link| {
+        let is_unopened = |plan| noted.and_then(|noted| noted.opened_under(plan)).is_none();
+        self.unsigned_link().is_some() || records.unopened_plan().is_some_and(is_unopened)
+    }
+
+    /// The last recovery's link, if it could have a succession that this replica lacks.
+    fn unsigned_link(&self) -> Option<&Link> {
+        let (core, directory) = (&self.core, self.core.directory.load());
+        let (records, state) = (directory.lineage(), core.host.durable_state.get());
+        let noted = state.lineages.get(&core.identity);
+        core.chain.links().last().filter(|link| {
             let lists = records.keeper_lists_of(&link.claims().previous.fingerprint());
             link.claims().needs_succession(!lists.is_empty())
                 && !records.has_succession_by(link)
                 && !noted.is_some_and(|noted| noted.has_succession_by(link))
-        });
-        let is_unopened = |plan| noted.and_then(|noted| noted.opened_under(plan)).is_none();
-        lacks_succession || records.unopened_plan().is_some_and(is_unopened)
+        })
+    }
+
+    /// Notes the succession from a keeper, and says whether that gave it.
+    ///
+    /// The seats restart as the recovery delivers it, and are handed the certificate alone. It would
+    /// never reach the ledger, and no replica could lead a bank across that recovery.
+    async fn fetch_succession(&self) -> bool {
+        let Some(link) = self.unsigned_link() else {
+            return false;
+        };
+        let (host, directory) = (self.core.host.clone(), self.core.directory.load_full());
+        let call = &AskLineage.under(link.claims().previous.fingerprint());
+        let brings_it = |lineage: &Lineage| {
+            let mut records = directory.lineage().clone();
+            let anchor = Anchor::from_pem(lineage.certificate.as_bytes());
+            anchor.is_ok_and(|it| it.fingerprint() == self.core.identity)
+                && lineage.keeper_successions.last().is_some_and(|it| {
+                    it.statement.link == *link && records.add_keeper_succession(it) == Ok(true)
+                })
+        };
+        let ask = async |keeper: Member| {
+            let connection = host.connection(&keeper);
+            (connection.id(), connection.ask(call, CALL_TIMEOUT).await)
+        };
+        let asked = Vec::from_iter(directory.keepers().cloned().map(ask));
+        let is_enough = |got: &BTreeMap<_, Lineage>| got.values().any(brings_it);
+        let got = gather(asked, is_enough, Duration::ZERO).await.answers;
+        let Some(lineage) = got.into_values().find(brings_it) else {
+            return false;
+        };
+        let noting = move || (host.durable_state).update(|state| state.note_lineage(lineage));
+        match offload(noting).await {
+            Ok(()) => self.lineage_noted.notify_one(),
+            Err(cause) => self.core.host.fail(cause),
+        }
+        self.unsigned_link().is_none()
     }
 
     async fn majority_rules_out_a_word(&self) -> bool {
