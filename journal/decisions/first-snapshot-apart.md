@@ -1,9 +1,10 @@
 # An epoch's first snapshot is written beside the sealer
 
 **Problem.** After a recovery onto empty machines, the sealer's first job was to write the whole state: 12,200 files and 17 s at 100 million accounts. It sealed nothing meanwhile, while the banks sent their backlog of five segments.
-In [one run of three](../measurements/target-at-100-million.md), payments stopped for 8 s, until the leader had written it. The keepers were idle, and the leader sent nothing.
-Which of the leader's queues waited for the sealer was not found: by our count, neither the sealer's backlog nor the recent ids were full.
-Our guess is the look-up of ids, which asked the keepers about an ever older cut.
+In [one run of three](../measurements/target-at-100-million.md), payments stopped for 8 s, until about when the leader had written it. The keepers were idle, and the leader sent nothing.
+We took the snapshot for the cause, though by our count neither the sealer's backlog nor the recent ids were full.
+
+**That guess was wrong:** with this change, payments stopped again in one run of three. The change stays, since segments are now sealed, and so can be archived, during those 17 s.
 
 | option | why or why not |
 | --- | --- |

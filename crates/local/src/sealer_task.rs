@@ -148,7 +148,7 @@ struct Waiting {
 /// An epoch's first snapshot, while another thread writes it.
 ///
 /// On an empty disk that takes 17 s for 100 million accounts. If the task waited, it would seal nothing
-/// meanwhile, just when the banks send all that they have held back, and payments would stop again.
+/// meanwhile, just when the banks send all that they have held back.
 struct Apart {
     seqno: Seqno,
     writing: JoinHandle<(Packer, Option<Staged>)>,
