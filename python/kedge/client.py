@@ -317,8 +317,7 @@ class Client(ById):
         order, previous, has_changed_signer, has_changed_date = None, None, False, False
         while node := route.connect(began, deadline):
             sent_at, signer = time.monotonic(), node.signer
-            headers = {"Kedge-Authorship": "true"} if path.endswith("/receipt") else {}
-            headers |= {"Kedge-Precondition": precondition} if precondition else {}
+            headers = {"Kedge-Precondition": precondition} if precondition else {}
             try:
                 if data is not None and is_write(path, data):
                     order = self._author.order(node, path, data, order, previous)

@@ -212,6 +212,8 @@ class Link:
             headers["Kedge-Checkpoint"] = f"{claim[0]}:{claim[1]}"
         if not self.signer:
             headers["Kedge-Signer"] = "?"
+        if path.endswith("/receipt"):
+            headers["Kedge-Authorship"] = "true"
         headers |= more or {}
         if not self.is_open:
             raise NotSent(f"{self.url} has closed the connection")
