@@ -6,6 +6,7 @@
 //! take longer, and a bank that has lost nothing would call for a person.
 
 use std::collections::BTreeMap;
+use std::slice;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -92,22 +93,27 @@ impl Engine {
         };
         let (host, directory) = (self.core.host.clone(), self.core.directory.load_full());
         let call = &AskLineage.under(link.claims().previous.fingerprint());
-        let brings_it = |lineage: &Lineage| {
-            let mut records = directory.lineage().clone();
-            let anchor = Anchor::from_pem(lineage.certificate.as_bytes());
-            anchor.is_ok_and(|it| it.fingerprint() == self.core.identity)
-                && lineage.keeper_successions.last().is_some_and(|it| {
-                    it.statement.link == *link && records.add_keeper_succession(it) == Ok(true)
-                })
+        // Nothing else in a keeper's answer is checked here, so nothing else is kept.
+        let checked = |shown: Lineage| {
+            let anchor = Anchor::from_pem(shown.certificate.as_bytes()).ok()?;
+            let (succession, mut records) = (
+                shown.keeper_successions.last()?,
+                directory.lineage().clone(),
+            );
+            let is_sound = anchor.fingerprint() == self.core.identity
+                && succession.statement.link == *link
+                && records.add_keeper_succession(succession) == Ok(true);
+            is_sound.then(|| records.lineage(&anchor, slice::from_ref(link)))
         };
         let ask = async |keeper: Member| {
             let connection = host.connection(&keeper);
-            (connection.id(), connection.ask(call, CALL_TIMEOUT).await)
+            let shown = connection.ask(call, CALL_TIMEOUT).await;
+            (connection.id(), shown.map(checked))
         };
         let asked = Vec::from_iter(directory.keepers().cloned().map(ask));
-        let is_enough = |got: &BTreeMap<_, Lineage>| got.values().any(brings_it);
+        let is_enough = |got: &BTreeMap<_, Option<_>>| got.values().any(Option::is_some);
         let got = gather(asked, is_enough, Duration::ZERO).await.answers;
-        let Some(lineage) = got.into_values().find(brings_it) else {
+        let Some(lineage) = got.into_values().flatten().next() else {
             return false;
         };
         let noting = move || (host.durable_state).update(|state| state.note_lineage(lineage));

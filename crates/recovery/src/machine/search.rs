@@ -272,11 +272,17 @@ impl Machine {
     ///
     /// A search finds the day's payments in the archive, and the disks end last night. One read then fails in
     /// the merge, which ranks the disks alone. Its answer would stand for the archive's too.
-    fn missed_by_the_merge(&self, id: &ReplicaId, offer: &Found) -> Option<&String> {
+    fn missed_by_the_merge(&self, id: &ReplicaId, offer: &Found) -> Option<String> {
         let (merger, _) = self.sources.best_merge.as_ref()?;
-        let archived = self.rounds.merges.answers.get(merger)?.archived.as_ref()?;
-        let is_archived = !offer.is_on_disk && self.sources.archive_readers.contains(id);
-        (archived.as_ref().err()).filter(|_| is_archived && self.heeds_archives())
+        self.is_from_an_archive(id, offer).then_some(())?;
+        match &self.rounds.merges.answers.get(merger)?.archived {
+            Some(archived) => archived.clone().err(),
+            None => Some(format!("{} has no archive set", self.plan.name(merger))),
+        }
+    }
+
+    fn is_from_an_archive(&self, id: &ReplicaId, offer: &Found) -> bool {
+        !offer.is_on_disk && self.sources.archive_readers.contains(id) && self.heeds_archives()
     }
 
     /// Whether `found` holds each of `points`. The banks' claims are compared in the same call.
@@ -348,10 +354,19 @@ impl Machine {
         let covered = BTreeSet::from_iter(of_keepers.chain(of_offers));
         let reports = &self.reports(is_fenced).answers;
         let reader = holder.or(reports.keys().copied().find(|id| self.is_live(id)));
+        // A machine reads only the archive that it is set to use.
+        let furthest = (offers.iter())
+            .filter(|(id, one)| self.is_from_an_archive(id, one))
+            .max_by_key(|(_, one)| one.signed.end.seqno);
+        let archive_of = |id| reports.get(&id).map(|it| &it.archive);
+        let reader = reader.map(|own| match furthest {
+            Some((other, _)) if archive_of(own) != archive_of(*other) => *other,
+            _ => own,
+        });
         let has_news = !covered.is_subset(&self.sources.merged) || self.has_unread_keeper();
         let Some(reader) = reader.filter(|_| has_news) else {
             let missed = (offers.iter()).find_map(|(id, one)| self.missed_by_the_merge(id, one));
-            self.check_none_is_unread(Vec::from_iter(missed.cloned()))?;
+            self.check_none_is_unread(Vec::from_iter(missed))?;
             self.await_mirrors()?;
             self.check_not_succeeded(&Fate::NoneRecorded)?;
             return Err(self.no_ledger(is_fenced).into());
