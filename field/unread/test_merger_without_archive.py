@@ -26,10 +26,18 @@ def test_a_merge_on_a_machine_without_the_archive_drops_nothing_of_it(site):
     pay_into_archive(service, 450)
     service.kill()
     later_term()
-    for file in (service.node(name) / "node.toml" for name in ("replica1", "replica2")):
-        file.write_text(re.sub(r"(?m)^archive = .*\n", "", file.read_text()))
+    files = [service.node(name) / "node.toml" for name in ("replica1", "replica2")]
+    settings = {file: file.read_text() for file in files}
+    for file, text in settings.items():
+        file.write_text(re.sub(r"(?m)^archive = .*\n", "", text))
     service.lose_keepers()
     service.start(flags=["--hold"])
-    recovery = service.recover_as_advised()
-    require(recovery.ok, recovery)
+    refusal = service.recover_as_advised()
+    expect(not refusal.ok and "archive" in refusal.text, "a refusal", refusal)
+
+    service.kill("replica1", "replica2")
+    for file, text in settings.items():
+        file.write_text(text)
+    service.start("replica1", "replica2", flags=["--hold"])
+    require((recovery := service.recover_as_advised()).ok, recovery)
     expect(kept(service) == 460, "all that the archive holds", kept(service))

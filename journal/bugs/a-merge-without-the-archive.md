@@ -12,4 +12,4 @@ Refusing at every such merge was simpler, but one machine with a broken mount wo
 **Test.** `a_merge_that_cannot_read_the_archive_does_not_drop_what_a_search_found_there`, in the command's model.
 
 A second model, reading that change, found its sibling: the machine with the best disk had no `archive` set, as another had. Its merge read none, and stood for it all the same.
-The merge now runs on the machine that read the furthest archive, and one that read none never stands for it.
+The merge now runs on the machine that read the furthest archive, and one that read none never stands for it. Seats that cannot read the archive then make the recovery refuse, until it is set there.
