@@ -3,6 +3,35 @@
 Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/) describes that of today.
 `scripts/index-journal` prints this page.
 
+## Designs
+
+- [The HTTPS API, case by case](designs/api.md)
+- [The archive and the upkeep of history](designs/archive.md)
+- [The books](designs/books.md)
+- [The black-box checker](designs/checker.md)
+- [Consensus](designs/consensus.md)
+- [Fuzzing](designs/fuzzing.md)
+- [The ISO 20022 gateway, element by element](designs/gateway.md)
+- [Reading and keeping history](designs/history.md)
+- [Payment ids](designs/ids.md)
+- [Inspecting a data directory](designs/inspect.md)
+- [Keepers](designs/keepers.md)
+- [Finding the ledger's end](designs/ledger-end.md)
+- [What mirrors need, and what they cost](designs/mirror-costs.md)
+- [How mirrors work](designs/mirrors.md)
+- [The model](designs/model.md)
+- [Backups, drills, audits and verification](designs/offline-commands.md)
+- [Paying from files, case by case](designs/paying-from-files.md)
+- [The reader of sealed segments](designs/reader.md)
+- [Disaster recovery](designs/recovery.md)
+- [Restore](designs/restore.md)
+- [The simulation](designs/simulation.md)
+- [Statements and past balances](designs/statements.md)
+- [Succession](designs/succession.md)
+- [Synthetic histories](designs/synth.md)
+- [A recovery that starts by itself](designs/unattended.md)
+- [The ways to a state, and to go on](designs/ways-to-a-state.md)
+
 ## Decisions
 
 - [What keepers must check to survive a break-in](decisions/a-break-in.md)
@@ -13,6 +42,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Banks follow the operators' approval, if the plan's machines say that it opened](decisions/approved-succession.md)
 - [A reopen asks a keeper about ids](decisions/asking-keepers-about-ids.md)
 - [The black-box checker](decisions/black-box-checker.md)
+- [The business day](decisions/business-day.md)
 - [Keepers change by a recovery](decisions/changing-keepers.md)
 - [Cheaper ids, new and old](decisions/cheaper-ids.md)
 - [A cold restore's memory and processor time](decisions/cold-restores.md)
@@ -22,6 +52,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Drills as guests](decisions/drills-as-guests.md)
 - [The gateway honours or refuses each element that decides a payment](decisions/elements-that-move-money.md)
 - [Consecutive statements left settled payments out](decisions/final-times.md)
+- [An epoch's first snapshot is written beside the sealer](decisions/first-snapshot-apart.md)
 - [How callers follow the keepers](decisions/following-the-keepers.md)
 - [Following a recovery under load](decisions/following-under-load.md)
 - [Following a recovery](decisions/following.md)
@@ -65,6 +96,8 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Who may recover a replica that is not open](decisions/operator-keys.md)
 - [What an operator meant is in the ledger](decisions/operators-intent.md)
 - [Operators' keys in tokens](decisions/operators-keys-in-tokens.md)
+- [Operators' orders, and the service's own leaves](decisions/operators-orders.md)
+- [How orders travel, and who checks them](decisions/orders-in-the-service.md)
 - [The pace of feeds of holds](decisions/pace-of-feeds.md)
 - [Accounts in 46 bytes](decisions/packed-accounts.md)
 - [The leader compresses each block once](decisions/packed-entries.md)
@@ -91,6 +124,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Rolled-back disks reopened the voters that they remembered](decisions/replaced-voters.md)
 - [How keepers tell a disaster from a pause](decisions/reporting-silence.md)
 - [Rival branches on the keepers](decisions/rival-branches.md)
+- [Restarted keepers settle rival last blocks by what they held while they counted](decisions/rival-last-blocks.md)
 - [The roll call is an election with one more vote](decisions/roll-call.md)
 - [The round trips of a recovery](decisions/round-trips-of-a-recovery.md)
 - [Following the runbook](decisions/runbook.md)
@@ -99,6 +133,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Seeding mirrors without a copy of the balances](decisions/seeding.md)
 - [Segments that outgrew their readers](decisions/segment-bounds.md)
 - [Making a reopened service whole](decisions/sharing-the-verifying.md)
+- [How clients sign](decisions/signing-clients.md)
 - [What random disasters and lasting faults found](decisions/simulated-disasters.md)
 - [Simulating whole replicas](decisions/simulation.md)
 - [Warm spares, and entries that wait for enough sites](decisions/sites-and-spares.md)
@@ -109,6 +144,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Tests that failed now and then](decisions/steady-tests.md)
 - [A bank's stop, and caps on credit](decisions/stops-and-caps.md)
 - [Replicas sign the record step, and believe nothing that the command says](decisions/succession.md)
+- [The tests that went, and the promises, checked against 0.5.0](decisions/tests-that-went-checked.md)
 - [End-to-end tests and checks that went with the second way](decisions/tests-that-went-end-to-end.md)
 - [Process tests of recovery that went with their mechanisms](decisions/tests-that-went-recovery.md)
 - [Tests that went when every service got keepers: the running service](decisions/tests-that-went-service.md)
@@ -116,6 +152,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Tests that went when every service got keepers: upgrades](decisions/tests-that-went-upgrades.md)
 - [Tests that went with the counting of disks](decisions/tests-that-went-with-counting-disks.md)
 - [Tests that went with the nodes' side of the second way](decisions/tests-that-went-with-the-second-way.md)
+- [The manual teaches the job, and tests run it](decisions/the-manual.md)
 - [Telling a torn end from damage](decisions/torn-or-damaged.md)
 - [Who runs a recovery that nobody attends](decisions/unattended-runner.md)
 - [What a failed read shows](decisions/what-a-failed-read-shows.md)
@@ -127,6 +164,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 
 ## Measurements
 
+- [A newcomer tries the manual](measurements/a-newcomer-tries-the-manual.md)
 - [Account lookups: wait for memory in bulk](measurements/account-lookups.md)
 - [The baseline](measurements/baseline.md)
 - [0.5.0 beside 0.4.0](measurements/beside-0.4.0.md)
@@ -134,6 +172,21 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [What the fixes in 0.5.0 cost](measurements/cost-of-the-fixes-in-0.5.0.md)
 - [What the fixes since 0.3.0 cost](measurements/cost-of-the-fixes.md)
 - [Measuring a disaster as it comes, and the default of `sites_needed`](measurements/disasters-measured.md)
+- [Earlier figures: statements, feeds and single payments](measurements/earlier-figures-banks.md)
+- [Earlier figures: the books and `synth`](measurements/earlier-figures-books.md)
+- [Earlier figures: the checker and the simulation](measurements/earlier-figures-checker.md)
+- [Earlier figures: a disaster](measurements/earlier-figures-disaster.md)
+- [Earlier figures: reading history and verifying chains](measurements/earlier-figures-history.md)
+- [Earlier figures: holds](measurements/earlier-figures-holds.md)
+- [Earlier figures: what keepers cost](measurements/earlier-figures-keepers.md)
+- [Earlier figures: payments](measurements/earlier-figures-payments.md)
+- [Earlier figures: peak](measurements/earlier-figures-peak.md)
+- [Earlier figures: a disaster on one machine](measurements/earlier-figures-regions.md)
+- [Earlier figures: reopening](measurements/earlier-figures-reopen.md)
+- [Earlier figures: restores, replays and audits on one machine](measurements/earlier-figures-replay.md)
+- [Earlier figures: scale](measurements/earlier-figures-scale.md)
+- [Earlier figures: what snapshots cost](measurements/earlier-figures-snapshots.md)
+- [Earlier figures: restarting many mirrors at once](measurements/earlier-figures-storm.md)
 - [Which tests were seen to fail](measurements/faults-seen-to-fail.md)
 - [Figures of release 0.2.0 that left the manual](measurements/figures-of-0.2.0.md)
 - [Figures on separate machines, before 0.3.0](measurements/figures-on-machines-before-0.3.0.md)
@@ -146,6 +199,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Reopening on separate machines, step by step](measurements/reopening-measured.md)
 - [Where the time goes in a reopening onto empty machines](measurements/reopening-on-capped-links.md)
 - [Single payments, and feeds beside them](measurements/single-payments.md)
+- [The target at 100 million accounts](measurements/target-at-100-million.md)
 - [The target on separate machines](measurements/target-on-separate-machines.md)
 - [Why the simulation leaves cores idle](measurements/threads-in-the-simulation.md)
 - [A disaster without keepers](measurements/without-keepers.md)
@@ -153,6 +207,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 
 ## Bugs
 
+- [A branch was offered although the archive was unread](bugs/a-branch-offered-without-the-archive.md)
 - [A node denied its ancestors until it restarted](bugs/a-chain-that-stayed-short.md)
 - [A copy that was cut between two open segments passed for whole](bugs/a-copy-cut-between-open-segments.md)
 - [A keeper that could not load its ledger gave a recovery nothing](bugs/a-damaged-keeper-gave-nothing.md)
@@ -169,6 +224,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A halt for slow signatures](bugs/a-halt-for-slow-signatures.md)
 - [A halt at attested disks left out that it could not check](bugs/a-halt-that-did-not-say.md)
 - [A halt at an accepted loss hid an earlier rollback](bugs/a-halt-that-hid-a-rollback.md)
+- [A hung spare held up the last resort](bugs/a-hung-spare-held-up-the-last-resort.md)
 - [A test's keeper looked at the archive before it was marked](bugs/a-keeper-before-the-marker.md)
 - [A keeper that could get no ledger held up each command for 100 s](bugs/a-keeper-with-no-ledger-was-waited-for.md)
 - [One keeper's log stopped a recovery, although the other four agreed](bugs/a-keepers-log-that-no-other-could-get.md)
@@ -177,6 +233,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Tests dated a loss before the crash that made it](bugs/a-loss-dated-before-the-crash.md)
 - [A damaged open segment hid the sealed ones before it](bugs/a-lost-end-hid-sealed-segments.md)
 - [A machine followed the service in the middle of a recovery](bugs/a-machine-followed-in-mid-recovery.md)
+- [A merge that could not read the archive dropped it](bugs/a-merge-without-the-archive.md)
 - [Nothing showed that a mirror was ahead of its disk](bugs/a-mirror-ahead-of-its-disk.md)
 - [A mirror that started first never served again](bugs/a-mirror-lost-its-replicas.md)
 - [A mirror's ledger stayed closed, and its status said that all was synced](bugs/a-mirrors-ledger-stayed-closed.md)
@@ -189,10 +246,13 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A rerun claimed a quorum that the first run lacked](bugs/a-reruns-grounds.md)
 - [A cursor was told of a loss that began too late](bugs/a-rollback-before-a-loss.md)
 - [A seat refused every rerun of an approved recovery](bugs/a-seat-that-refused-to-open.md)
+- [A shorter clone noted the conflict, and was overlooked](bugs/a-shorter-clone-that-noted-the-conflict.md)
 - [A silent archive held up a recovery through keepers](bugs/a-silent-archive-held-up-the-keepers-recovery.md)
 - [A healthy recovery gave up a site that had only spares](bugs/a-site-of-spares.md)
 - [A mirror that lies can hold a recovery up](bugs/a-slow-mirror-that-lies.md)
+- [A last resort that its new keepers could not restore](bugs/a-snapshot-whose-receipt-was-lost.md)
 - [A link that could not be followed kept a replica from opening](bugs/a-stray-link-stopped-a-replica.md)
+- [A succession that no seat had](bugs/a-succession-that-no-seat-had.md)
 - [A replica that missed the archive's move hid it](bugs/a-survivor-voided-the-move.md)
 - [An operator's `--accept` went with a copy of his folder](bugs/acceptance-goes-with-a-copy.md)
 - [`mirror admit --all` took back a mirror that 0.4.0 had revoked](bugs/admit-all-after-an-upgrade.md)
@@ -204,6 +264,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An emptied keeper lowered its pledge](bugs/an-emptied-keeper-lowered-its-pledge.md)
 - [A test's import made the Python client believe any node](bugs/an-import-changed-the-client.md)
 - [An upload made the archive's folder afresh](bugs/an-upload-remade-the-archive.md)
+- [Another branch's segment filled a hole](bugs/another-branchs-segment-filled-a-hole.md)
 - [One call with another key halted the operator in a copy of his folder](bugs/another-key-halts-a-copied-folder.md)
 - [`apply` never revoked a mirror whose URL another had taken](bugs/apply-kept-a-replaced-mirror.md)
 - [`apply` returned before the spares were warm](bugs/apply-returned-before-spares-were-warm.md)
@@ -441,6 +502,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A rejected transfer settles after a loss](bugs/rejection-lost-in-a-loss.md)
 - [A run that was cut short listed rejections that it had not noted](bugs/rejections-listed-but-not-noted.md)
 - [A group's rejections spelt out another bank's balance](bugs/rejections-spelt-out-a-balance.md)
+- [A restarted keeper never heard of the last release](bugs/release-told-once.md)
 - [A removal beside a hung disk stopped all payments](bugs/removal-beside-a-hung-disk.md)
 - [Under a disk budget, a removal waited for an absent archive, with nothing to hand over](bugs/removal-waited-for-an-absent-archive.md)
 - [Removed replicas kept their keys](bugs/removed-replicas-kept-their-keys.md)
