@@ -111,3 +111,8 @@ Replicas stand in regions of 3, 2 and 2, and so do the clean machines. A fourth 
 6. After about 10 s, cut the machines off, so that they are silent. Two seconds later the script runs `kedge recover --snapshot FILE --dry-run --plan`, two approvals, and the approved recovery.
 
 The destroyed machines are emptied, and are the next run's clean ones. So only the first run had spares to lose.
+
+## A reading of the pause, not yet tried
+
+In `Ids::search_far`, a keeper's answer that is 250 ms late starts a search of the archive beside it. Each such search holds one of 64 places until its read ends, even after the keeper has answered.
+A keeper's answer needs one of the same places whenever it names a transaction to read, and a look-up stops asking keepers after 500 ms. So one late moment can leave every look-up behind a busy archive, until the limit of 8 s.
