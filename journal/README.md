@@ -169,6 +169,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [The baseline](measurements/baseline.md)
 - [0.5.0 beside 0.4.0](measurements/beside-0.4.0.md)
 - [The checker on separate machines](measurements/checker-on-separate-machines.md)
+- [What signed orders cost](measurements/cost-of-signatures.md)
 - [What the fixes in 0.5.0 cost](measurements/cost-of-the-fixes-in-0.5.0.md)
 - [What the fixes since 0.3.0 cost](measurements/cost-of-the-fixes.md)
 - [Measuring a disaster as it comes, and the default of `sites_needed`](measurements/disasters-measured.md)
