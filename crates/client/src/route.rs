@@ -138,8 +138,10 @@ impl Route {
         self.nodes().verdict(since)
     }
 
+    /// A bank is given only a drill's address, which halts it before a keeper has named the replicas.
+    /// So the keepers are heard first, and then the nodes that they name.
     pub(crate) fn have_all_halted(&self, since: Instant) -> bool {
-        self.nodes().have_all_halted(since)
+        self.lookout.has_looked(since) && self.nodes().have_all_halted(since)
     }
 
     pub(crate) fn is_disturbed(&self) -> bool {

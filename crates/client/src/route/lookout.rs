@@ -5,7 +5,7 @@
 //!
 //! Invariant: only what a keeper's lineage proves is taken from it. It never halts a caller.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -31,6 +31,8 @@ struct Keepers {
     news_at: Option<Instant>,
     addresses: Vec<Authority>,
     being_asked: HashSet<Authority>,
+    /// When each was asked the last question that has ended, however it did.
+    ended: HashMap<Authority, Instant>,
     /// The place of the keeper that was asked last, and when.
     last: Option<(usize, Instant)>,
     /// The answer that was last learnt from.
@@ -46,12 +48,20 @@ impl Lookout {
         keepers.addresses = urls.iter().filter_map(|url| parse(url).ok()).collect();
     }
 
+    /// Whether a keeper has said where the service is, or each has had its chance since `since`.
+    pub(super) fn has_looked(&self, since: Instant) -> bool {
+        let keepers = self.0.lock();
+        let has_ended = |it| keepers.ended.get(it).is_some_and(|at| *at >= since);
+        keepers.addresses.iter().all(has_ended)
+            || keepers.told.is_some() && keepers.addresses.iter().any(has_ended)
+    }
+
     /// Asks the next keeper, unless one was asked within `gap`.
     pub(super) fn look(self: &Arc<Self>, transport: &Arc<Transport>, gap: Duration) {
         let Some(address) = self.0.lock().take_turn(gap) else {
             return;
         };
-        let (lookout, transport) = (self.clone(), transport.clone());
+        let (lookout, transport, asked_at) = (self.clone(), transport.clone(), Instant::now());
         tokio::spawn(async move {
             let ask = async {
                 if let Ok(link) = transport.link(&address).await {
@@ -69,7 +79,9 @@ impl Lookout {
             if (pulse.unless_silent(Instant::now(), limits, ask).await).is_none() {
                 transport.abandon(&address);
             }
-            lookout.0.lock().being_asked.remove(&address);
+            let mut keepers = lookout.0.lock();
+            keepers.being_asked.remove(&address);
+            keepers.ended.insert(address, asked_at);
         });
     }
 }
@@ -90,5 +102,24 @@ impl Keepers {
         let next = turns.find(|at| self.being_asked.insert(self.addresses[*at].clone()))?;
         self.last = Some((next, Instant::now()));
         Some(self.addresses[next].clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keepers_that_tell_nothing_are_each_asked_before_a_look_is_over() {
+        let (lookout, since) = (Lookout::default(), Instant::now());
+        assert!(lookout.has_looked(since), "no keeper is known");
+        let urls = ["https://a:1", "https://b:1"].map(String::from);
+        lookout.enlist(Fingerprint([0; 32]), &urls);
+        for url in urls {
+            assert!(!lookout.has_looked(since));
+            lookout.0.lock().ended.insert(parse(&url).unwrap(), since);
+        }
+        assert!(lookout.has_looked(since));
+        assert!(!lookout.has_looked(since + Duration::from_secs(1)));
     }
 }
