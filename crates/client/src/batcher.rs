@@ -8,7 +8,6 @@
 
 use std::fmt;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -16,14 +15,13 @@ use kedge_books::Payment;
 use kedge_trust::Code;
 use kedge_wire::PaymentResult;
 use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
+use crate::departures::{Departures, InFlight};
 use crate::{Channel, Client, Error, Halted};
 
-/// Requests in flight. With the gap below, enough for answers that take 30 ms.
+/// Requests in flight. At the pace of [`Departures`], enough for answers that take 120 ms.
 const CHANNELS: usize = 16;
-/// The least time between two requests.
-const GAP: Duration = Duration::from_millis(2);
 /// So many of the largest payments fit in one request however they are escaped.
 const LARGEST_BATCH: usize = 768;
 const WAITING: usize = 32 << 10;
@@ -153,21 +151,25 @@ async fn gather(
     mut idle: Vec<Arc<Mutex<Lane>>>,
     mut waiting: mpsc::Receiver<Waiting>,
 ) {
-    let (mut in_flight, mut batch, mut due) = (FuturesUnordered::new(), Vec::new(), Instant::now());
+    let (mut in_flight, mut batch) = (FuturesUnordered::new(), Vec::new());
+    let departures = Departures::default();
     loop {
         let next = async {
-            if due > Instant::now() {
-                sleep_until(due).await;
+            if batch.is_empty() {
+                batch.extend(waiting.recv().await);
             }
+            departures.until_due().await;
             client.until_key_is_free().await;
-            waiting.recv_many(&mut batch, LARGEST_BATCH).await
+            let more = std::iter::from_fn(|| waiting.try_recv().ok());
+            batch.extend(more.take(LARGEST_BATCH - 1));
+            batch.len()
         };
         tokio::select! {
             Some(lane) = in_flight.next() => idle.push(lane),
             1.. = next, if !idle.is_empty() => {
                 let lane = idle.pop().expect("one is idle");
-                in_flight.push(send(lane, std::mem::take(&mut batch)));
-                due = Instant::now() + GAP;
+                let departed = departures.depart(Instant::now());
+                in_flight.push(send(lane, std::mem::take(&mut batch), departed));
             }
             else => return,
         }
@@ -175,7 +177,11 @@ async fn gather(
 }
 
 /// Answers each payment of the batch, and gives the lane back.
-async fn send(shared: Arc<Mutex<Lane>>, batch: Vec<Waiting>) -> Arc<Mutex<Lane>> {
+async fn send(
+    shared: Arc<Mutex<Lane>>,
+    batch: Vec<Waiting>,
+    _departed: InFlight,
+) -> Arc<Mutex<Lane>> {
     let (payments, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
     let mut lane = shared.lock().await;
     let (paid, is_kept) = match lane.clear().await {

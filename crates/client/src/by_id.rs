@@ -3,7 +3,7 @@
 //! The service makes one payment for each id, so these calls need no channel and store nothing. Any
 //! of them may be repeated by any process, at any replica, before or after a recovery.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use kedge_books::{Decision, Payment, PaymentId, Transaction};
@@ -17,10 +17,14 @@ use serde::de::{DeserializeOwned, Error as _};
 
 use crate::calls::{json, segment};
 use crate::orders::Asked;
+use crate::retry::{Course, GoesOn, to_the_end};
+use crate::sharing::{Item, Sharing};
 use crate::write::LOOKUP;
 use crate::{Client, Error};
 
 const ANOTHER: &str = "the answer is to another request";
+/// About as many bytes as a decision takes, or a payment without its reference and attachment.
+const ITEM_BYTES: usize = 150;
 
 /// A new UUIDv7, by this machine's clock.
 pub fn new_id() -> PaymentId {
@@ -32,6 +36,9 @@ impl Client {
     ///
     /// A payment with no id is first given a [`new_id`], in place. So after any error the same
     /// payments can be sent again. To survive its own crash, a program gives them ids itself.
+    ///
+    /// Small calls that are made together, on one runtime, may share a request and so a signature. Each
+    /// still gets its own results and errors.
     pub async fn pay_by_id(&self, payments: &mut [Payment]) -> Result<Vec<PaymentResult>, Error> {
         self.name_and_pay(payments, false).await
     }
@@ -76,13 +83,26 @@ impl Client {
     ) -> Result<(Vec<PaymentResult>, Option<Seqno>), Error> {
         let trust = &self.route.transport.trust;
         let (era, seen) = (trust.era(), trust.claim());
-        let sent = self.order("/v1/payments", json(request), Asked::Payments(request));
-        let (reply, in_doubt) = sent.await?;
-        let ids = request.payments.iter().map(|it| it.id);
+        let course = &mut Course::begin();
+        let results = match (&request.channel, request.sequence, request.atomic) {
+            (None, None, false) => self.share(&request.payments, course).await?,
+            _ => self.pay_as(request, course, &to_the_end).await?,
+        };
         // A recovery may have given out those seqnos anew.
         let seen = seen.filter(|_| trust.era() == era);
         let seen = seen.map_or(Seqno(0), |it| it.seqno);
-        Ok((results_for(ids, &reply)?, in_doubt.then_some(seen)))
+        Ok((results, course.in_doubt.then_some(seen)))
+    }
+
+    async fn pay_as(
+        &self,
+        request: &PaymentsRequest<'_>,
+        course: &mut Course,
+        goes_on: GoesOn<'_>,
+    ) -> Result<Vec<PaymentResult>, Error> {
+        let (body, asked) = (Some(json(request)), Some(Asked::Payments(request)));
+        let sent = self.pursue("/v1/payments", body, asked, Duration::ZERO, course, goes_on);
+        results_for(request.payments.iter().map(|it| it.id), &sent.await?)
     }
 
     /// Confirms or refuses holds. Each result says how its hold has ended, which may not be as asked.
@@ -103,14 +123,36 @@ impl Client {
         decisions: &[Decision],
         atomic: bool,
     ) -> Result<Vec<PaymentResult>, Error> {
+        let course = &mut Course::begin();
+        let results = match atomic {
+            false => self.share(decisions, course).await,
+            true => self.decide_as(decisions, true, course, &to_the_end).await,
+        };
+        // Another worker may have sent the same.
+        results.map_err(Error::in_doubt)
+    }
+
+    async fn decide_as(
+        &self,
+        decisions: &[Decision],
+        atomic: bool,
+        course: &mut Course,
+        goes_on: GoesOn<'_>,
+    ) -> Result<Vec<PaymentResult>, Error> {
         let request = DecisionsRequest {
             decisions: decisions.into(),
             atomic,
         };
-        let sent = self.order("/v1/decisions", json(&request), Asked::Decisions(&request));
-        // Another worker may have sent the same.
-        let (reply, _) = sent.await.map_err(Error::in_doubt)?;
-        results_for(decisions.iter().map(|it| Some(it.id)), &reply)
+        let (body, asked) = (Some(json(&request)), Some(Asked::Decisions(&request)));
+        let sent = self.pursue(
+            "/v1/decisions",
+            body,
+            asked,
+            Duration::ZERO,
+            course,
+            goes_on,
+        );
+        results_for(decisions.iter().map(|it| Some(it.id)), &sent.await?)
     }
 
     /// This bank's payment with that id as it now stands, or the id's cancellation.
@@ -170,9 +212,50 @@ impl Client {
     /// The same, with the service's reply as it came.
     pub async fn cancel_for_json(&self, id: PaymentId) -> Result<Bytes, Error> {
         let path = format!("/v1/payments/{}/cancel", segment(id.as_str())?);
-        let (reply, _) = (self.order(&path, Bytes::new(), Asked::Cancellation(id))).await?;
+        let reply = (self.order(&path, Bytes::new(), Asked::Cancellation(id))).await?;
         answer_in(&reply, |it: &PaymentResult| it.id == Some(id))?;
         Ok(reply)
+    }
+}
+
+impl Item for Payment {
+    fn sharing(client: &Client) -> &Sharing<Self> {
+        &client.payments
+    }
+
+    fn weight(&self) -> Option<usize> {
+        self.id.and(self.borrowed().check().ok())?;
+        let attached = self.attachment.as_ref().map_or(0, |it| it.0.len() * 4 / 3);
+        Some(ITEM_BYTES + self.reference.len() + attached)
+    }
+
+    async fn send(
+        client: &Client,
+        payments: &[Self],
+        course: &mut Course,
+        goes_on: GoesOn<'_>,
+    ) -> Result<Vec<PaymentResult>, Error> {
+        let request = PaymentsRequest::by_id(payments, false);
+        client.pay_as(&request, course, goes_on).await
+    }
+}
+
+impl Item for Decision {
+    fn sharing(client: &Client) -> &Sharing<Self> {
+        &client.decisions
+    }
+
+    fn weight(&self) -> Option<usize> {
+        Some(ITEM_BYTES)
+    }
+
+    async fn send(
+        client: &Client,
+        decisions: &[Self],
+        course: &mut Course,
+        goes_on: GoesOn<'_>,
+    ) -> Result<Vec<PaymentResult>, Error> {
+        client.decide_as(decisions, false, course, goes_on).await
     }
 }
 

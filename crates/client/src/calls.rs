@@ -62,7 +62,7 @@ impl Client {
     ) -> Result<Vec<PaymentResult>, Error> {
         let asked = Asked::Payments(request);
         let sent = self.order("/v1/payments", numbered.body.clone(), asked);
-        numbered.results_in(&sent.await?.0)
+        numbered.results_in(&sent.await?)
     }
 
     /// Opens accounts, as the operator. If a first attempt's reply was lost, accounts that this
@@ -75,7 +75,7 @@ impl Client {
             accounts: accounts.into(),
         });
         let sent = self.order("/v1/accounts", body, Asked::Accounts(accounts));
-        Ok(kedge_wire::from_json::<Results<_>>(&sent.await?.0)?.results)
+        Ok(kedge_wire::from_json::<Results<_>>(&sent.await?)?.results)
     }
 
     /// Changes accounts' limits, or freezes them, as the operator. If a first attempt's reply was
@@ -88,7 +88,7 @@ impl Client {
             changes: changes.into(),
         });
         let sent = self.order("/v1/account-changes", body, Asked::AccountChanges(changes));
-        Ok(kedge_wire::from_json::<Results<_>>(&sent.await?.0)?.results)
+        Ok(kedge_wire::from_json::<Results<_>>(&sent.await?)?.results)
     }
 
     /// Changes the directory, as the operator: all of the changes, or none.

@@ -4,7 +4,8 @@
 //! out. That is safe because every write can be repeated: payments carry an id, or a channel
 //! and a number, and changes a precondition, so that no late attempt undoes a later change.
 //!
-//! Every write is signed with the caller's key, as an order.
+//! Every write is signed with the caller's key, as an order. Every node checks that, so a busy
+//! client puts payments by id that are made together into one order, and decisions likewise.
 //!
 //! The client starts from the certificate in its anchor file. After a disaster recovery it follows
 //! the service to the next one, and replaces the file. If the recovery may have lost anything that
@@ -30,6 +31,7 @@ mod catch_up;
 mod channel;
 mod coalesce;
 mod connection;
+mod departures;
 mod error;
 mod feed;
 mod flight;
@@ -45,6 +47,7 @@ mod pulse;
 mod rejections;
 mod retry;
 mod route;
+mod sharing;
 mod statement;
 mod tls;
 mod transport;
@@ -79,6 +82,7 @@ pub use trust::{publish, published_beside};
 
 use crate::places::Places;
 use crate::route::Route;
+use crate::sharing::Sharing;
 use crate::transport::Transport;
 use crate::trust::Trust;
 
@@ -111,8 +115,8 @@ pub struct Settings {
     pub key: PathBuf,
     /// The certificate's key, if it is in a token or other hardware. `key` is then not read.
     ///
-    /// It signs each handshake and each write, and may block. Every write is one order, so send single
-    /// payments through a [`Batcher`].
+    /// It signs each handshake and each write, and may block. The payments by id that fall due
+    /// meanwhile share the next order. Send those without ids through a [`Batcher`].
     pub hardware_key: Option<Arc<dyn SigningKey>>,
     /// Date orders up to this many seconds ahead of this machine's clock, or behind it if negative.
     ///
@@ -170,7 +174,9 @@ impl Settings {
 pub struct Client {
     route: Arc<Route>,
     places: Arc<Mutex<Places>>,
-    _last_save: Arc<LastSave>,
+    payments: Arc<Sharing<Payment>>,
+    decisions: Arc<Sharing<Decision>>,
+    _last_save: Option<Arc<LastSave>>,
     patience: Duration,
     sign_ahead: Arc<orders::Ahead>,
     is_forced: bool,
@@ -184,9 +190,11 @@ impl Client {
     pub fn new(settings: Settings) -> Result<Self, Error> {
         let route = Route::new(&settings, Transport::new(&settings)?)?;
         Ok(Self {
-            _last_save: Arc::new(LastSave(route.transport.trust.clone())),
+            _last_save: Some(Arc::new(LastSave(route.transport.trust.clone()))),
             route: Arc::new(route),
             places: Arc::default(),
+            payments: Arc::default(),
+            decisions: Arc::default(),
             patience: settings.patience,
             sign_ahead: orders::Ahead::by_at_most(settings.sign_ahead).into(),
             is_forced: false,

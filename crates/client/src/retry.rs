@@ -68,6 +68,33 @@ struct Request<'a> {
     unable: Vec<Node>,
 }
 
+/// What a request has been through. A call that leaves a shared request goes on from there.
+#[derive(Clone, Copy)]
+pub(crate) struct Course {
+    started: Instant,
+    /// Whether an attempt that has failed may have been applied.
+    pub(crate) in_doubt: bool,
+    /// What a node said to the last of those.
+    pub(crate) last: Option<Code>,
+}
+
+impl Course {
+    pub(crate) fn begin() -> Self {
+        Self {
+            started: Instant::now(),
+            in_doubt: false,
+            last: None,
+        }
+    }
+}
+
+/// Asked just before each attempt. On a no, the request is given up.
+pub(crate) type GoesOn<'a> = &'a (dyn Fn(&Course) -> bool + Sync);
+
+pub(crate) fn to_the_end(_: &Course) -> bool {
+    true
+}
+
 impl Client {
     /// Sends one request, a write if it has a body, until it has a definite answer.
     pub(crate) async fn call(&self, path: &str, body: Option<Bytes>) -> Result<Bytes, Error> {
@@ -81,17 +108,16 @@ impl Client {
         body: Option<Bytes>,
         hold: Duration,
     ) -> Result<Bytes, Error> {
-        Ok(self.retry(path, body, None, hold).await?.0)
+        self.retry(path, body, None, hold).await
     }
 
-    /// Signs and sends a write. It also says whether an attempt before the one that was answered may
-    /// have been applied.
+    /// Signs and sends a write.
     pub(crate) async fn order(
         &self,
         path: &str,
         body: Bytes,
         asked: Asked<'_>,
-    ) -> Result<(Bytes, bool), Error> {
+    ) -> Result<Bytes, Error> {
         (self.retry(path, Some(body), Some(asked), Duration::ZERO)).await
     }
 
@@ -101,11 +127,23 @@ impl Client {
         body: Option<Bytes>,
         asked: Option<Asked<'_>>,
         hold: Duration,
-    ) -> Result<(Bytes, bool), Error> {
+    ) -> Result<Bytes, Error> {
+        (self.pursue(path, body, asked, hold, &mut Course::begin(), &to_the_end)).await
+    }
+
+    pub(crate) async fn pursue(
+        &self,
+        path: &str,
+        body: Option<Bytes>,
+        asked: Option<Asked<'_>>,
+        hold: Duration,
+        course: &mut Course,
+        goes_on: GoesOn<'_>,
+    ) -> Result<Bytes, Error> {
         let body = body.map(|json| Write::new(path, json, self.is_forced));
-        let (started, writes) = (Instant::now(), is_write(body.as_ref()));
+        let (started, writes) = (course.started, is_write(body.as_ref()));
         let needs_replica = writes || !self.trusts_mirrors;
-        let (mut in_doubt, mut pauses) = (false, Pauses::default());
+        let mut pauses = Pauses::default();
         let (mut has_changed_signer, mut has_changed_date) = (false, false);
         let mut request = Request {
             path,
@@ -131,9 +169,13 @@ impl Client {
                             Ok(()) => {}
                             Err(Unsigned::Outdated) => continue,
                             Err(Unsigned::Failed(why)) => {
-                                return Err(given_up(Failure::NotSent(why), in_doubt));
+                                return Err(given_up(Failure::NotSent(why), course.in_doubt));
                             }
                         }
+                    }
+                    if !goes_on(course) {
+                        let failure = Failure::NotSent("it was called off".into());
+                        return Err(given_up(failure, course.in_doubt));
                     }
                     let outcome = self.attempt(node, &on, &request, limit).await;
                     if matches!(outcome, Err(Failure::Answered { status: 403, .. }))
@@ -149,10 +191,11 @@ impl Client {
             let failure = match outcome {
                 Ok(answer) => {
                     self.route.served(node);
-                    return Ok((answer, in_doubt));
+                    return Ok(answer);
                 }
                 Err(failure) => failure,
             };
+            course.last = failure.code();
             if let Failure::Answered { problem, .. } = &failure
                 && failure.code() == Some(Code::OrderUntimely)
                 && let Some((ledger, write)) = problem.now.as_deref().zip(request.body.as_mut())
@@ -180,10 +223,11 @@ impl Client {
                     status: 408 | 500..,
                     ..
                 } => {
-                    in_doubt |= writes && failure.leaves_doubt();
+                    course.in_doubt |= writes && failure.leaves_doubt();
                 }
                 Failure::Answered { .. }
-                    if is_renewed && !(in_doubt && failure.code() == Some(Code::Overtaken)) => {}
+                    if is_renewed
+                        && !(course.in_doubt && failure.code() == Some(Code::Overtaken)) => {}
                 Failure::Answered { problem, .. } if is_renewed => {
                     return Err(Error::OutcomeUnknown {
                         last: problem.message,
@@ -193,7 +237,7 @@ impl Client {
                     if !is_definite(&failure) && !self.route.are_all_mirrors() => {}
                 // This no says nothing about the earlier attempt, which may even have caused it.
                 Failure::Answered { status, problem }
-                    if in_doubt
+                    if course.in_doubt
                         && (is_about_attempt(status)
                             || failure.code() == Some(Code::ChangeRefused)) =>
                 {
@@ -216,7 +260,7 @@ impl Client {
                 self.route.transport.trust.remember(halted).await;
             }
             if is_over || halted.is_some() {
-                let mut error = given_up(halted.map_or(failure, Failure::Halted), in_doubt);
+                let mut error = given_up(halted.map_or(failure, Failure::Halted), course.in_doubt);
                 if let Error::Unavailable { last } = &mut error
                     && needs_replica != writes
                     && self.route.has_a_mirror()

@@ -9,4 +9,5 @@ mod orders;
 mod preconditions;
 mod retired;
 mod retries;
+mod sharing;
 mod stage;

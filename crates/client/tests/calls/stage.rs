@@ -11,7 +11,9 @@ use kedge_api as api;
 use kedge_api::query::{Answer, HistoryQuery, Query};
 use kedge_api::service::PeerKind;
 use kedge_api::service::{Acknowledgement, Readiness, Role, Service, Status, Submission};
-use kedge_books::{Outcome, Payment, Precondition, Principal, Reply, Request, TurnedBack};
+use kedge_books::{
+    Batch, Fate, Outcome, Payment, Placed, Precondition, Principal, Reply, Request, TurnedBack,
+};
 use kedge_client::wire::SignedCheckpoint;
 use kedge_client::{Client, Settings};
 use kedge_peer::Stream;
@@ -49,6 +51,10 @@ pub struct Script {
     pub refusals: VecDeque<Refusal>,
     /// The sequence numbers of the requests that arrived.
     pub seen: Vec<u64>,
+    /// The ids in each request that has them. They are numbers, and each settles at that seqno.
+    pub ids: Vec<Vec<u64>>,
+    /// What such requests get in turn if they have this id. The last refusal goes on for ever.
+    pub spoils: (u64, Vec<Refusal>),
     /// The scope that it names, and the orders that came with those requests, once they have verified.
     pub scope: Option<Scope>,
     pub orders: Vec<Option<Order>>,
@@ -200,6 +206,27 @@ pub async fn until(condition: impl Fn() -> bool) {
 }
 
 impl Node {
+    fn settle_by_id(&self, batch: &Batch) -> Result<Reply, Refusal> {
+        let ids = Vec::from_iter(batch.ids().flatten().map(|it| it.as_str().parse().unwrap()));
+        let mut script = self.script.lock();
+        script.ids.push(ids.clone());
+        let (spoilt, refusals) = &mut script.spoils;
+        match &refusals[..] {
+            [last] if ids.contains(spoilt) => return Err(last.clone()),
+            [_, ..] if ids.contains(spoilt) => return Err(refusals.remove(0)),
+            _ => {}
+        }
+        let settled = |id| {
+            Fate::New(Placed {
+                seqno: Seqno(id),
+                time: None,
+                outcome: Some(Outcome::Settled),
+                expires: None,
+            })
+        };
+        Ok(Reply::Fates(ids.into_iter().map(settled).collect()))
+    }
+
     async fn stall(&self, bank: &str) {
         let mut stalled = self.stalled.subscribe();
         let _ = stalled.wait_for(|stalled| *stalled != Some(bank)).await;
@@ -264,12 +291,15 @@ impl Service for Node {
             signed.order
         });
         self.script.lock().orders.push(order);
-        self.stall(batch.bank()).await;
-        let settled = Reply::Payments {
+        let mut settled = Reply::Payments {
             time: None,
             first: Seqno(1),
             outcomes: vec![Outcome::Settled; batch.count()],
         };
+        if batch.ids().all(|id| id.is_some()) {
+            settled = self.settle_by_id(&batch)?;
+        }
+        self.stall(batch.bank()).await;
         let checkpoint = self.script.lock().names;
         self.script.lock().refusals.pop_front().map_or(
             Ok(Acknowledgement {
