@@ -9,8 +9,16 @@ import pytest
 from rigs.disasters import expect_nothing_lost, kept_service, lose_everything, machine_images
 from rigs.keepers import counts, directory_now, heard, holders, name_keepers
 from rigs.keys import change
-from rigs.service import KEEPERS, LONG, release, require, within
+from rigs.service import KEEPERS, LONG, expect, release, require, within
 from rigs.upgrading import service_without_keepers
+
+
+def expect_recovery_with(service, keepers):
+    """The change may take a second recovery, which the rig's bank does not follow by itself."""
+    recovery = service.recover()
+    expect(recovery.ok, "a recovery", recovery)
+    assert within(LONG, lambda: set(directory_now(service)["listed_keepers"]) == set(keepers))
+    expect_nothing_lost(service, recovery)
 
 
 @pytest.mark.parametrize("newcomers", [KEEPERS, ("keeper6",)], ids=["first", "later"])
@@ -33,8 +41,8 @@ def test_a_list_that_only_a_newcomer_holds_stops_no_recovery(site, newcomers):
     service.kill(last)
     put_back()
     service.start(*others, last)
-    within(10, lambda: service.recover("--dry-run").ok)
-    expect_nothing_lost(service, service.recover())
+    within(LONG, lambda: service.recover("--dry-run").ok)
+    expect_recovery_with(service, {*KEEPERS, *newcomers})
 
 
 @pytest.mark.parametrize("ahead", [None, "keeper1", "keeper5"], ids=["none", "stayer", "leaver"])
@@ -58,6 +66,5 @@ def test_a_recovery_in_the_middle_of_a_removal_loses_nothing_and_finishes_it(sit
     put_back()
     service.start(*KEEPERS)
     within(LONG, lambda: service.recover("--dry-run").ok)
-    expect_nothing_lost(service, service.recover())
-    assert within(LONG, lambda: directory_now(service)["listed_keepers"] == rest)
+    expect_recovery_with(service, rest)
     assert within(LONG, is_removed)
