@@ -3,6 +3,7 @@
 //! Only keepers prove that nothing is lost. A count of the disks decides just who is given up for
 //! dead, and whether an identity can have had a leader that no answer shows.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use kedge_store::ReplicaId;
@@ -84,6 +85,17 @@ pub fn loss_begins_after(
     partings.fold(own.min(committed), Seqno::min)
 }
 
+/// Where `chosen` may part from an acknowledged history, given the `tails` that it lacks: for each
+/// disk that has one, its commit point. A tail on a majority of the disks is no deposed leader's.
+///
+/// Five of seven machines go back to images, reopen in an earlier term than the service had reached,
+/// and acknowledge one block. No later block signs that commit. The other two have the later term
+/// and the higher commit point, so their history is kept, and the block looks like a tail.
+pub fn parting_from_most(chosen: &LogSummary, tails: &BTreeMap<ReplicaId, Seqno>) -> Option<Seqno> {
+    let is_on_most = chosen.quorum.may_commit(|id| tails.contains_key(id));
+    tails.values().copied().max().filter(|_| is_on_most)
+}
+
 /// A commit point that some replica knows of, and `chosen` may lack.
 pub fn lost_through(logs: &LogSummaries, chosen: &LogSummary) -> Option<Seqno> {
     Some(known_loss(logs, chosen)?.1)
@@ -137,5 +149,13 @@ mod tests {
         logs.get_mut(&ReplicaId(2)).unwrap().counts = false;
         assert_eq!(lost_through(&logs, &log(4, 10)), None);
         assert!(meet_every_majority(&logs, false));
+    }
+
+    #[test]
+    fn only_a_tail_on_a_majority_of_the_disks_dates_a_loss() {
+        let mut tails = BTreeMap::from([(ReplicaId(0), Seqno(4)), (ReplicaId(9), Seqno(3))]);
+        assert_eq!(parting_from_most(&log(6, 10), &tails), None);
+        tails.insert(ReplicaId(1), Seqno(5));
+        assert_eq!(parting_from_most(&log(6, 10), &tails), Some(Seqno(5)));
     }
 }

@@ -304,6 +304,11 @@ impl Machine {
                 && self.compared(signed.end, *point) == Some(Some(false))
         };
         partings.extend((found.forks().is_empty() && points.iter().any(conflicts)).then_some(None));
+        let tails = (self.offers(is_fenced).into_iter())
+            .filter(|(_, it)| it.is_on_disk && is_held(&it.signed.committed))
+            .filter(|(_, it)| self.compared(signed.end, it.signed.end) == Some(Some(false)))
+            .map(|(id, it)| (id, it.signed.committed.seqno));
+        partings.extend(choice::parting_from_most(found.log(), &tails.collect()).map(Some));
         let known = |parting: Option<Seqno>| parting.unwrap_or_else(|| self.inherited());
         let partings =
             (partings.into_iter().map(known)).chain(found.forks().iter().map(|it| it.after));

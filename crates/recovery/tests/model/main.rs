@@ -177,6 +177,16 @@ fn a_loss_begins_before_a_deposed_leaders_tail() {
     );
 }
 
+/// Two of three went back to images, and acknowledged `xy` in an earlier term than `b` has.
+#[test]
+fn a_loss_begins_before_a_tail_that_most_disks_hold() {
+    let logs = [log(1, "axy", 1), log(1, "axy", 1), log(3, "ab", 2)];
+    let mut world = World::of(&logs.map(Some), &[]);
+    world.acknowledged = vec!["ab".into(), "axy".into()];
+    let parting = Rule(kedge_rules::safeguards::Safeguard::LossBeginsAtTheParting);
+    check(&disaster(world, &[], "ab"), &[(parting, NOTHING_LOST)]);
+}
+
 #[test]
 fn what_reaches_the_archive_after_the_plan_is_kept_under_the_same_approvals() {
     let mut world = World::of(&[None, None, None], &[]);
