@@ -4,11 +4,10 @@ import base64
 import re
 import ssl
 import subprocess
-from xml.etree import ElementTree
 
 import pytest
 
-from rigs.holds import add_payee, funds, pay, payment, statuses
+from rigs.holds import add_payee, funds, in_format_5, pay, payment, statuses
 from rigs.iso20022 import (
     AGENTS,
     BANK,
@@ -17,6 +16,7 @@ from rigs.iso20022 import (
     Gateway,
     agents_file,
     flags_of,
+    is_message,
     new_uetr,
     pacs002,
     pacs004,
@@ -31,7 +31,7 @@ from rigs.service import LONG, kedge
 
 @pytest.fixture
 def service(site):
-    return add_payee(site.service(names=["replica1"]), limit=10_000)
+    return in_format_5(add_payee(site.service(names=["replica1"]), limit=10_000))
 
 
 @pytest.fixture
@@ -42,10 +42,6 @@ def payer(site, service):
 @pytest.fixture
 def payee(site, service):
     return Gateway(site, service, "other")
-
-
-def is_message(item, message):
-    return ElementTree.tostring(item[0]) == ElementTree.tostring(ElementTree.fromstring(message))
 
 
 def test_a_transfer_settles_once_and_its_payee_gets_the_message(site, service, payer, payee):
@@ -87,7 +83,7 @@ def test_each_transaction_of_a_message_has_its_own_fate(service, payer, payee):
             assert (got, text(report, "GrpSts"), text(report, "Rsn/Cd")) == (status, "RJCT", "FF01")
 
 
-def test_the_payee_decides_a_hold_and_returns_it_once(service, payer, payee):
+def test_the_payee_decides_a_hold_and_returns_part_of_it(service, payer, payee):
     taken, refused = new_uetr(), new_uetr()
     messages = [pacs008(transfer(uetr, payee=OTHER_HELD)) for uetr in (taken, refused)]
     assert [payer.send(message) for message in messages] == [["PDNG"]] * 2
@@ -114,7 +110,7 @@ def test_the_payee_decides_a_hold_and_returns_it_once(service, payer, payee):
     assert payee.send(pacs004(taken, "2", "r1")) == ["RJCT AM09"]
     back = pacs004(taken, "0.4", "r2")
     assert payee.send(back) == payee.send(back) == ["ACSC"]
-    assert payee.send(pacs004(taken, "0.4", "r3")) == ["RJCT ARDT"]
+    assert payee.send(pacs004(taken, "0.7", "r3")) == ["RJCT AM09"]
     assert payee.send(pacs028(taken, return_id="r2")) == ["ACSC"]
     (item,), _ = payer.inbox("payments")
     assert is_message(item, back)

@@ -80,6 +80,28 @@ def pacs002(uetr, status, payer=BANK, return_id=None):
     return document("pacs.002.001.10", "FIToFIPmtStsRpt", [f"<TxInfAndSts>{item}</TxInfAndSts>"])
 
 
+def case(kind, root, assigner, assignee, content):
+    sides = f"<Assgnr>{agents(Agt=assigner)}</Assgnr><Assgne>{agents(Agt=assignee)}</Assgne>"
+    header = f"<Assgnmt><Id>c1</Id>{sides}<CreDtTm>2025-01-31T09:00:00Z</CreDtTm></Assgnmt>"
+    return f'<Document xmlns="{NAMESPACE}{kind}"><{root}>{header}{content}</{root}></Document>'
+
+
+def camt056(uetr):
+    why = "<CxlRsnInf><Rsn><Cd>DUPL</Cd></Rsn></CxlRsnInf>"
+    content = f"<Undrlyg><TxInf>{original(uetr)}{why}</TxInf></Undrlyg>"
+    return case("camt.056.001.08", "FIToFIPmtCxlReq", BANK, OTHER, content)
+
+
+def camt029(uetr):
+    item = f"<TxInfAndSts>{original(uetr)}<TxCxlSts>RJCR</TxCxlSts></TxInfAndSts>"
+    content = f"<Sts><Conf>RJCR</Conf></Sts><CxlDtls>{item}</CxlDtls>"
+    return case("camt.029.001.09", "RsltnOfInvstgtn", OTHER, BANK, content)
+
+
+def is_message(item, message):
+    return ElementTree.tostring(item[0]) == ElementTree.tostring(ElementTree.fromstring(message))
+
+
 def text(element, path):
     return element.findtext(".//{*}" + path.replace("/", "/{*}"))
 

@@ -100,6 +100,10 @@ The archive's place is not in the ledger. The plan was a change with its URL, wh
 
 It has [a page of its own](business-day.md). It takes kinds 16 and 17, changes 40 to 42, subjects 13 and 14, the directory's section 10, piece 9 and list 8.
 
+## 7. Messages
+
+A payment with an attachment, and no hold or return, may have the amount 0. It takes no new kind, flag or state. [Why](messages-between-banks.md).
+
 ## Options
 
 | question | chosen | not chosen |

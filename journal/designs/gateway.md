@@ -18,10 +18,11 @@ POST a message to `/v1/messages`. The answer is a pacs.002.001.10 with a `TxInfA
 
 | message | what it does |
 | --- | --- |
-| pacs.008, pacs.009 | Pays `IntrBkSttlmAmt` now, from `InstgAgt` to `InstdAgt`. Without those, from the debtor's agent to the next in the chain. It needs a `UETR` |
-| pacs.004 | [Returns](../../docs/bank/holds.md#returns) the payment `OrgnlUETR` to `InstdAgt`, once. After a rejection, use a new `RtrId` |
+| pacs.008, pacs.009 | Pays `IntrBkSttlmAmt` now, from `InstgAgt` to `InstdAgt`. Without those, from the debtor's agent to the next in the chain. It needs a `UETR`, or [a `TxId`](../decisions/messages-between-banks.md) |
+| pacs.004 | [Returns](../../docs/bank/holds.md#returns) the payment `OrgnlUETR` to `InstdAgt`, whole or in parts. After a rejection, use a new `RtrId` |
 | pacs.028 | Asks how your own payment `OrgnlUETR` stands. For your return, also name pacs.004 in `OrgnlMsgNmId`, and its `RtrId` in `OrgnlTxId` |
-| pacs.002 | Decides the hold `OrgnlUETR` that `InstdAgt` sent. ACTC, ACCP, ACSP, ACSC, ACCC and ACWP settle it, and RJCT releases it. Your reason does not reach the payer |
+| pacs.002 | Decides the hold `OrgnlUETR` that `InstdAgt` sent. ACTC, ACCP, ACSP, ACSC, ACCC and ACWP settle it, and RJCT releases it. Your reason reaches the payer |
+| camt.056, camt.029 | Passes a recall of one transfer, or its answer, to the other bank |
 
 | HTTP | status | meaning |
 | --- | --- | --- |

@@ -170,6 +170,11 @@ impl Batch {
         Layout::of(&self.bytes).0 != Layout::Plain
     }
 
+    /// Whether any payment has the amount 0, which needs format 5.
+    pub fn has_message(&self) -> bool {
+        Layout::of(&self.bytes).0 == Layout::Parts && self.orders().any(|it| it.amount == 0)
+    }
+
     pub(crate) fn is_atomic(&self) -> bool {
         let (layout, _, mut orders) = self.split();
         layout == Layout::Parts
@@ -387,7 +392,7 @@ impl<'a> Order<'a> {
             to: reader.short()?,
             currency: reader.short()?,
             amount: match reader.u64()? {
-                amount @ 1..=MAX_AMOUNT => amount.cast_signed(),
+                amount @ 0..=MAX_AMOUNT => amount.cast_signed(),
                 _ => return Err(Malformed("an amount is out of range")),
             },
             reference: reader.medium()?,

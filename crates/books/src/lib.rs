@@ -74,7 +74,7 @@ pub use payment_id::PaymentId;
 pub use precondition::{Precondition, Present, Trial, TurnedBack};
 pub use record::{
     BankId, HoldParties, IdRunRoot, Mention, Parties, RecordedAccountChange, approvers,
-    changes_bank, hold_parties, is_change, mention, parties, readers, revokes_mirror,
+    changes_bank, hold_parties, is_change, is_message, mention, parties, readers, revokes_mirror,
 };
 pub use request::{AccountChanges, NewAccounts, Reply, Request};
 pub use shadow::Shadow;

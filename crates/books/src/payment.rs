@@ -19,6 +19,7 @@ pub struct Payment {
     pub id: Option<PaymentId>,
     pub from: String,
     pub to: String,
+    /// It is 0 only in a message: a payment with an `attachment`, and no `hold` or `returns`.
     pub amount: u64,
     pub currency: String,
     #[serde(default)]
@@ -114,7 +115,9 @@ impl PaymentRef<'_> {
     pub fn check(&self) -> Result<(), Invalid> {
         limits::check_name("from", self.from)?;
         limits::check_name("to", self.to)?;
-        limits::check_amount("amount", self.amount, 1)?;
+        let may_be_a_message =
+            self.attachment.is_some() && self.hold.is_none() && self.returns.is_none();
+        limits::check_amount("amount", self.amount, (!may_be_a_message).into())?;
         limits::check_currency(self.currency)?;
         limits::check_length("reference", self.reference, 0..=MAX_REFERENCE_BYTES)?;
         if let Some(hold) = self.hold {

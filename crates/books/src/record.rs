@@ -14,7 +14,9 @@ use kedge_trust::{Fingerprint, Format, Hash, LedgerId, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub use self::mention::{HoldParties, Mention, Parties, hold_parties, mention, parties, readers};
+pub use self::mention::{
+    HoldParties, Mention, Parties, hold_parties, is_message, mention, parties, readers,
+};
 pub(crate) use self::parts::{PartBytes, Parts};
 pub use self::payments::{BankId, IdRunRoot};
 pub(crate) use self::payments::{EmptyRequestRecord, PaymentRecord};

@@ -1,6 +1,6 @@
 //! An account's statement: its opening balance, each movement, and its closing balance.
 
-use kedge_books::{Outcome, PaymentId, Transaction};
+use kedge_books::{Date, Outcome, PaymentId, Transaction};
 use kedge_trust::{Code, Seqno, Time};
 use kedge_wire::{Account, AccountParameters, Kinds, MAX_PAGE, PageParameters};
 use serde::{Deserialize, Serialize};
@@ -58,28 +58,61 @@ impl Client {
         // First, since it waits for a time that is just ahead: the closing one is then no earlier.
         let opening_balance = match since {
             None => 0,
-            Some(_) => match at(since).await {
-                Ok(opening) => opening.balance,
-                Err(error) if error.code() == Code::NotFound => 0,
-                Err(error) => return Err(error),
-            },
+            Some(_) => balance_if_open(at(since).await)?,
         };
-        let closing = at(until).await?;
         let pages = PageParameters {
-            account: Some(id.into()),
-            kinds: Some(Kinds::Settled),
-            limit: Some(MAX_PAGE),
             since,
             until,
             ..PageParameters::default()
         };
-        Ok(Statement {
+        Ok(self.statement_between(opening_balance, at(until).await?, pages))
+    }
+
+    /// The statement of a business date that has closed.
+    pub async fn statement_of(&self, id: &str, date: Date) -> Result<Statement, Error> {
+        let day = self.closing(date).await?;
+        let after = async |seqno| {
+            let (as_of, at) = (Some(seqno), None);
+            self.account_then(id, &AccountParameters { as_of, at })
+                .await
+        };
+        let opening_balance = match day.first.0.saturating_sub(1) {
+            0 => 0,
+            before => balance_if_open(after(Seqno(before)).await)?,
+        };
+        let pages = PageParameters {
+            from: Some(day.first),
+            ..PageParameters::default()
+        };
+        Ok(self.statement_between(opening_balance, after(day.last).await?, pages))
+    }
+
+    fn statement_between(
+        &self,
+        opening_balance: i64,
+        closing: Account,
+        period: PageParameters,
+    ) -> Statement {
+        let pages = PageParameters {
+            account: Some(closing.id.clone()),
+            kinds: Some(Kinds::Settled),
+            limit: Some(MAX_PAGE),
+            ..period
+        };
+        Statement {
             opening_balance,
             closing,
             client: self.clone(),
             balance: opening_balance,
             pages: Some(pages),
-        })
+        }
+    }
+}
+
+fn balance_if_open(account: Result<Account, Error>) -> Result<i64, Error> {
+    match account {
+        Err(error) if error.code() == Code::NotFound => Ok(0),
+        account => Ok(account?.balance),
     }
 }
 

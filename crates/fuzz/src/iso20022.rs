@@ -6,8 +6,10 @@ const TRANSFER: &str = include_str!("../../../examples/pacs.008.xml");
 
 /// What a payee is given reads as the very transfer that was paid.
 pub fn run(input: &[u8]) {
-    let Ok(Body::Transfers(all)) = read(input).body else {
-        return;
+    let all = match read(input).body {
+        Ok(Body::Transfers(all)) => all,
+        Ok(Body::Recall(recall)) => return drop(recall.attachment()),
+        _ => return,
     };
     for item in all {
         if let Ok(transfer) = &item.content {

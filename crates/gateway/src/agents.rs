@@ -2,14 +2,16 @@
 
 use std::collections::HashMap;
 
-use kedge_books::limits::{MAX_ATTACHMENT_BYTES, check_name};
+use kedge_books::limits::{MAX_ATTACHMENT_BYTES, MAX_NAME_BYTES, check_name};
 use kedge_client::{Attachment, Hold, Payment, PaymentId, PaymentName};
-use kedge_iso20022::{Agent, Amount, Fault, MAX_PACKED_BYTES, Names, Transfer, Uetr, main_office};
+use kedge_iso20022::{
+    Agent, Amount, Fault, Key, MAX_KEY_BYTES, MAX_PACKED_BYTES, Names, Transfer, main_office,
+};
 use kedge_trust::Hash;
 
 use crate::terms;
 
-const _: () = assert!(MAX_PACKED_BYTES <= MAX_ATTACHMENT_BYTES);
+const _: () = assert!(MAX_PACKED_BYTES <= MAX_ATTACHMENT_BYTES && MAX_KEY_BYTES <= MAX_NAME_BYTES);
 
 /// An agent's account in one currency.
 pub struct Route {
@@ -68,11 +70,11 @@ impl Agents {
         let to = self.route(&transfer.payee, currency)?;
         let original = || PaymentName {
             bank: to.bank.clone(),
-            id: id_of_uetr(&transfer.uetr),
+            id: id_of_key(&transfer.key),
         };
         let hold = to.hold_millis.filter(|_| !names.is_return());
         Ok(Payment {
-            id: Some(id_of(names, &transfer.uetr)),
+            id: Some(id_of(names, &transfer.key)),
             from: from.account.clone(),
             to: to.account.clone(),
             amount: transfer.amount.minor_units(),
@@ -139,18 +141,26 @@ fn routing_number(name: &str) -> Option<&str> {
     name.strip_prefix("USABA:").filter(is_one)
 }
 
-pub(crate) fn id_of_uetr(uetr: &Uetr) -> PaymentId {
-    PaymentId::new(uetr.as_str()).expect("it is short text")
+pub(crate) fn id_of_key(key: &Key) -> PaymentId {
+    PaymentId::new(key.as_str()).expect("it is short text")
 }
 
-/// A return has only its original's UETR, and one that was rejected must not bar the next. So its
+/// A return has only its original's key, and one that was rejected must not bar the next. So its
 /// own id goes in too. A release that derived this otherwise could not answer for earlier returns.
-pub(crate) fn id_of(names: &Names, uetr: &Uetr) -> PaymentId {
+pub(crate) fn id_of(names: &Names, key: &Key) -> PaymentId {
     if !names.is_return() {
-        return id_of_uetr(uetr);
+        return id_of_key(key);
     }
-    let own = names.transaction.as_deref();
-    let hash = Hash::sha256(own.unwrap_or_default().as_bytes());
-    let id = format!("{}-return-{}", uetr.as_str(), hex::encode(&hash.0[..10]));
+    let own = names.transaction.as_deref().unwrap_or_default().as_bytes();
+    // A question about such a return has no room for the original's TxId.
+    let Some(uetr) = key.uetr() else {
+        return hashed("return", own);
+    };
+    let id = format!("{uetr}-return-{}", hex::encode(&Hash::sha256(own).0[..10]));
     PaymentId::new(&id).expect("it is 64 bytes")
+}
+
+pub(crate) fn hashed(prefix: &str, bytes: &[u8]) -> PaymentId {
+    let hash = hex::encode(&Hash::sha256(bytes).0[..16]);
+    PaymentId::new(&format!("{prefix}-{hash}")).expect("it is short text")
 }

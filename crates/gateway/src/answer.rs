@@ -9,22 +9,24 @@ use kedge_books::Reason;
 use kedge_client::wire::{PaymentResult, PaymentStatus};
 use kedge_client::{Decision, PaymentId, Transaction};
 use kedge_iso20022::status::{Status, Told};
-use kedge_iso20022::{Amount, Body, Fault, Item, Names, Paid, Query, Transfer, Verdict};
+use kedge_iso20022::{Amount, Body, Fault, Item, Names, Objection, Paid, Query, Transfer, Verdict};
+use kedge_trust::Seqno;
 
-use crate::agents::{id_of, id_of_uetr};
+use crate::agents::{id_of, id_of_key};
 use crate::bars::Bars;
 use crate::gather::Unanswered;
 use crate::inbox::{attached, rejection};
 use crate::{Gateway, reasons, terms};
 
-pub(crate) struct Answer {
-    pub told: Vec<Told>,
-    /// Whether the service answered for every transaction.
-    pub is_whole: bool,
+pub(crate) enum Answer {
+    /// With whether the service answered for every transaction.
+    Statuses(Vec<Told>, bool),
+    /// For a recall or its answer.
+    Delivery(Result<Seqno, Failure>),
 }
 
 /// Why there is no result from the ledger.
-enum Failure {
+pub(crate) enum Failure {
     Fault(Fault),
     Unanswered(Unanswered),
 }
@@ -47,30 +49,33 @@ impl From<kedge_client::Error> for Failure {
     }
 }
 
-type Done = Result<PaymentResult, Failure>;
+/// With the reason of a payee that has refused it.
+type Done = Result<(PaymentResult, Option<Objection>), Failure>;
 
 impl Gateway {
     pub(crate) async fn answer(&self, body: &Body) -> Answer {
-        match body {
+        let (told, is_whole) = match body {
             Body::Transfers(all) => {
-                let mut answer = each(all, Status::Rejected, |it| self.pay(it)).await;
-                (all.iter().zip(&mut answer.told)).for_each(name_the_deadline);
-                answer
+                let (mut told, is_whole) = each(all, Status::Rejected, |it| self.pay(it)).await;
+                (all.iter().zip(&mut told)).for_each(name_the_deadline);
+                (told, is_whole)
             }
             Body::Announcements(all, why) => {
                 each(all, Status::Rejected, |it| self.turn_away(it, why)).await
             }
             Body::Queries(all) => each(all, Status::Untold, |it| self.find(it)).await,
             Body::Verdicts(all) => each(all, Status::Untold, |it| self.decide(it)).await,
-        }
+            Body::Recall(recall) => return Answer::Delivery(self.pass_on(recall).await),
+        };
+        Answer::Statuses(told, is_whole)
     }
 
     async fn pay(&self, item: &Item<Transfer>) -> Done {
         let payment = (item.content.as_ref().map_err(Fault::clone))
             .and_then(|it| self.agents.payment(&item.names, it));
         // One whose own ids cannot be read can settle in no message.
-        let uetr = item.names.uetr.as_ref().filter(|_| item.spelling.is_some());
-        let Some(id) = uetr.map(|uetr| id_of(&item.names, uetr)) else {
+        let key = item.names.key.as_ref().filter(|_| item.spelling.is_some());
+        let Some(id) = key.map(|key| id_of(&item.names, key)) else {
             return Err(payment.expect_err("a sound one has its ids").into());
         };
         let bars = Bars::of(item);
@@ -79,12 +84,13 @@ impl Gateway {
         let is_barred = self.bars.ask(bars).await?;
         let fault = match payment {
             Ok(_) if is_barred => reasons::fault(Reason::IdConflict),
-            Ok(payment) => match self.payments.ask(payment).await? {
-                PaymentResult {
+            Ok(payment) => match self.send(payment).await? {
+                Ok(PaymentResult {
                     reason: Some(why @ Reason::IdConflict),
                     ..
-                } => reasons::fault(why),
-                result => return self.noted(id, result, None).await,
+                }) => reasons::fault(why),
+                Err(fault) => fault,
+                Ok(result) => return self.noted(id, result, None).await,
             },
             Err(fault) => fault,
         };
@@ -95,11 +101,11 @@ impl Gateway {
             false => self.use_up(id).await?,
         };
         let result = PaymentResult::of(&earlier).ok_or_else(|| fault.clone())?;
-        let result = self.noted(id, result, Some(&earlier)).await?;
+        let told @ (result, _) = &self.noted(id, result, Some(&earlier)).await?;
         let Some(bar) = Bars::against(item, earlier.payment()) else {
-            return Ok(result);
+            return Ok(told.clone());
         };
-        if !has_failed(result) {
+        if !has_failed(*result) {
             self.notes.ask(rejection(bar, None)).await?;
         }
         Err(fault.into())
@@ -107,8 +113,8 @@ impl Gateway {
 
     /// An announcement shares its UETR with the cover that pays, so it must leave that free.
     async fn turn_away(&self, item: &Item<Transfer>, why: &Fault) -> Done {
-        let uetr = item.names.uetr.as_ref().ok_or_else(|| why.clone())?;
-        let id = id_of(&item.names, uetr);
+        let key = item.names.key.as_ref().ok_or_else(|| why.clone())?;
+        let id = id_of(&item.names, key);
         // It may have been paid under another header, or by an earlier release.
         let is_this = |it: &Transaction| Bars::against(item, it.payment()).is_none();
         let found = self.lookups.ask(id).await?.filter(is_this);
@@ -127,7 +133,24 @@ impl Gateway {
             let recorded = found.and_then(Transaction::payment);
             self.notes.ask(rejection(id, recorded)).await?;
         }
-        Ok(result)
+        let bank = self.rejections.bank();
+        Ok(self.explained(bank, result).await)
+    }
+
+    /// A reason that cannot be read holds up no answer.
+    async fn explained(
+        &self,
+        payer: impl Future<Output = Result<&str, kedge_client::Error>>,
+        result: PaymentResult,
+    ) -> (PaymentResult, Option<Objection>) {
+        let objection = async {
+            let id = result
+                .id
+                .filter(|_| result.status == PaymentStatus::Released)?;
+            let hold = self.lookups_by_bank.ask((payer.await.ok()?.into(), id));
+            self.objection(&hold.await.ok()??).await.ok()?
+        };
+        (result, objection.await)
     }
 
     /// The payment with that id, or else its cancellation.
@@ -145,9 +168,9 @@ impl Gateway {
 
     async fn find(&self, Item { names, content, .. }: &Item<Query>) -> Done {
         let query = content.as_ref().map_err(Fault::clone)?;
-        let id = id_of(names, &query.uetr);
+        let id = id_of(names, &query.key);
         let found = self.lookups.ask(id).await?;
-        let unknown = "OrgnlUETR names nothing that this bank has sent, but it may be on its way";
+        let unknown = "OrgnlUETR or OrgnlTxId names nothing that this bank has sent, but it may be on its way";
         let result = found.as_ref().and_then(PaymentResult::of);
         let result = result.ok_or_else(|| Fault::new("AG09", unknown))?;
         // Once a UETR has failed, so has every transfer that has it.
@@ -162,23 +185,31 @@ impl Gateway {
 
     async fn decide(&self, Item { names, content, .. }: &Item<Verdict>) -> Done {
         let verdict = content.as_ref().map_err(Fault::clone)?;
+        let payer = self.agents.bank(&verdict.payer)?;
         let decision = Decision {
-            bank: self.agents.bank(&verdict.payer)?.into(),
-            id: id_of_uetr(&verdict.uetr),
+            bank: payer.into(),
+            id: id_of_key(&verdict.key),
             confirm: verdict.accepts,
             was_settled: false,
         };
-        let found = self.holds.ask((decision.bank.clone(), decision.id)).await?;
+        let found = self
+            .lookups_by_bank
+            .ask((payer.into(), decision.id))
+            .await?;
         let hold = found.as_ref().and_then(as_named);
         let hold = hold.ok_or_else(|| reasons::fault(Reason::UnknownHold))?;
-        match verdict.about.contradiction(names, &hold) {
-            Some(element) => Err(of_another(element)),
-            None => Ok(self.decisions.ask(decision).await?),
+        if let Some(element) = verdict.about.contradiction(names, &hold) {
+            return Err(of_another(element));
         }
+        if let Some((hold, why)) = found.as_ref().zip(verdict.objection.as_ref()) {
+            self.send_objection(hold, why).await?;
+        }
+        let result = self.decisions.ask(decision).await?;
+        Ok(self.explained(async { Ok(payer) }, result).await)
     }
 }
 
-fn as_named(found: &Transaction) -> Option<Paid> {
+pub(crate) fn as_named(found: &Transaction) -> Option<Paid> {
     let paid = found.payment()?;
     let by_the_api = || Names {
         end_to_end: Some(paid.reference.chars().take(35).collect()),
@@ -193,7 +224,7 @@ fn as_named(found: &Transaction) -> Option<Paid> {
     })
 }
 
-fn of_another(element: &str) -> Failure {
+pub(crate) fn of_another(element: &str) -> Failure {
     let text = format!("OrgnlUETR is that of a payment with another {element}");
     Fault::new("AM05", text).into()
 }
@@ -218,7 +249,7 @@ async fn each<'a, T, F: Future<Output = Done>>(
     items: &'a [Item<T>],
     faulty: fn(Fault) -> Status,
     act: impl Fn(&'a Item<T>) -> F,
-) -> Answer {
+) -> (Vec<Told>, bool) {
     let all = join_all(items.iter().map(act)).await;
     let is_whole = !all
         .iter()
@@ -226,7 +257,7 @@ async fn each<'a, T, F: Future<Output = Done>>(
     let tell = |(item, done): (&Item<T>, Done)| {
         let names = item.names.clone();
         let status = match done {
-            Ok(result) => return reasons::told(names, result),
+            Ok((result, objection)) => return reasons::told(names, result, objection),
             Err(Failure::Fault(fault)) => faulty(fault),
             Err(Failure::Unanswered(why)) => Status::Untold(why.0),
         };
@@ -237,5 +268,5 @@ async fn each<'a, T, F: Future<Output = Done>>(
         }
     };
     let told = items.iter().zip(all).map(tell).collect();
-    Answer { told, is_whole }
+    (told, is_whole)
 }

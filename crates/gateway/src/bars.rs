@@ -9,8 +9,8 @@
 use kedge_books::RecordedPayment;
 use kedge_client::{Client, Error, PaymentId};
 use kedge_iso20022::{Item, Transfer};
-use kedge_trust::Hash;
 
+use crate::agents::hashed;
 use crate::inbox::attached;
 
 /// The ids that can bar one transfer.
@@ -27,9 +27,10 @@ impl Bars {
         let spelling = item.spelling.as_deref().unwrap_or_default();
         let agents = (item.content.iter()).flat_map(|it| [&it.payer, &it.payee]);
         let agents = Vec::from_iter(agents.map(|it| it.names.join("\0")));
+        let bar = |text: &str| hashed("duplicate", text.as_bytes());
         Self {
-            anywhere: hashed(spelling),
-            between: hashed(&format!("{spelling}\u{1}{}", agents.join("\u{1}"))),
+            anywhere: bar(spelling),
+            between: bar(&format!("{spelling}\u{1}{}", agents.join("\u{1}"))),
         }
     }
 
@@ -57,9 +58,4 @@ pub(crate) async fn are_set(client: Client, all: Vec<Bars>) -> Result<Vec<bool>,
         .chunks(2)
         .map(|it| it.iter().any(Option::is_some))
         .collect())
-}
-
-fn hashed(text: &str) -> PaymentId {
-    let hash = hex::encode(&Hash::sha256(text.as_bytes()).0[..16]);
-    PaymentId::new(&format!("duplicate-{hash}")).expect("it is short text")
 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use kedge_client::{Client, Error};
 use kedge_iso20022::Fault;
+use kedge_trust::Code;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::sleep;
 
@@ -27,6 +28,10 @@ pub(crate) struct Unanswered(pub Fault, pub Option<Arc<Error>>);
 impl Unanswered {
     pub fn new(why: impl std::fmt::Display) -> Self {
         Self(Fault::new("NARR", why.to_string()), None)
+    }
+
+    pub fn code(&self) -> Code {
+        self.1.as_ref().map_or(Code::Unavailable, |it| it.code())
     }
 
     pub fn busy() -> Self {

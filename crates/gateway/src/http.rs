@@ -14,6 +14,8 @@ use kedge_client::wire::{Kinds, PageParameters};
 use kedge_iso20022::{Fault, MAX_MESSAGE_BYTES, Names, Writer, status};
 use kedge_trust::{Code, Seqno};
 
+use crate::answer::{Answer, Failure};
+use crate::gather::Unanswered;
 use crate::{Gateway, body, json, new_header, watch};
 
 pub(crate) fn router(gateway: Gateway) -> Router {
@@ -22,11 +24,12 @@ pub(crate) fn router(gateway: Gateway) -> Router {
         true => Router::new()
             .route("/v1/messages", post(message))
             .route("/v1/inbox/payments", inbox(Kinds::Settled))
-            .route("/v1/inbox/holds", inbox(Kinds::Holds)),
+            .route("/v1/inbox/holds", inbox(Kinds::Holds))
+            .route("/v1/inbox/recalls", inbox(Kinds::Payments)),
         false => Router::new(),
     };
     let paths = "use a bank's paths of the service's API. With --agents there are also POST \
-                 /v1/messages, GET /v1/inbox/payments and GET /v1/inbox/holds";
+                 /v1/messages, and GET /v1/inbox/payments, /v1/inbox/holds and /v1/inbox/recalls";
     let astray = |status, code| move |uri: Uri| async move { refuse(&uri, status, code, paths) };
     watch::over(json::router().merge(messages))
         .fallback(astray(StatusCode::NOT_FOUND, Code::NotFound))
@@ -59,8 +62,28 @@ async fn message(State(gateway): State<Arc<Gateway>>, body: Body) -> Response {
         Err(fault) => return refusal(StatusCode::BAD_REQUEST, &message.names, fault),
     };
     let mut out = Writer::file();
-    status::write(&mut out, &new_header(), &answer.told);
-    match answer.is_whole {
+    let is_whole = match answer {
+        Answer::Statuses(told, is_whole) => {
+            status::write(&mut out, &new_header(), &told);
+            is_whole
+        }
+        Answer::Delivery(Ok(seqno)) => {
+            status::write_delivery(&mut out, &new_header(), &message.names, seqno.0);
+            true
+        }
+        Answer::Delivery(Err(Failure::Fault(fault))) => {
+            return refusal(StatusCode::BAD_REQUEST, &message.names, &fault);
+        }
+        Answer::Delivery(Err(Failure::Unanswered(why))) => {
+            return problem(
+                StatusCode::SERVICE_UNAVAILABLE,
+                why.code(),
+                &why.0.text,
+                None,
+            );
+        }
+    };
+    match is_whole {
         true => xml(StatusCode::OK, out.take()),
         false => xml(StatusCode::SERVICE_UNAVAILABLE, out.take()),
     }
@@ -99,10 +122,20 @@ async fn inbox(
         kinds: Some(kinds),
         ..PageParameters::default()
     };
-    match gateway.inbox(&which).await {
+    let page = match kinds {
+        Kinds::Payments => gateway.recalls(&which).await,
+        _ => (gateway.inbox(&which).await).map_err(Unanswered::from),
+    };
+    match page {
         Ok(page) => xml(StatusCode::OK, page),
-        Err(error) => {
-            let status = match error {
+        Err(why @ Unanswered(_, None)) => problem(
+            StatusCode::SERVICE_UNAVAILABLE,
+            why.code(),
+            &why.0.text,
+            None,
+        ),
+        Err(Unanswered(_, Some(error))) => {
+            let status = match *error {
                 Error::Refused { status, .. } => StatusCode::from_u16(status).ok(),
                 _ => None,
             };

@@ -5,14 +5,18 @@
 
 use std::collections::HashSet;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use kedge_books::{Outcome, RecordedPayment};
-use kedge_client::wire::{Kinds, PageParameters, PaymentResult};
+use kedge_client::wire::{Kinds, Page, PageParameters, PaymentResult};
 use kedge_client::{Error, PaymentId, Rejection, Release, Transaction};
 use kedge_iso20022::cash::{Account, Entry};
-use kedge_iso20022::{Item, Names, Single, Transfer, Uetr, Writer, read_single, status};
-use kedge_trust::Code;
+use kedge_iso20022::{
+    Fault, Item, Key, Names, Objection, Single, Transfer, Writer, read_single, status,
+};
+use kedge_trust::{Code, Seqno};
 
-use crate::{Gateway, new_header, reasons};
+use crate::parts::may_return;
+use crate::{Gateway, IN_FLIGHT, new_header, reasons};
 
 impl Gateway {
     /// A page of settled payments that were never held, or of holds and their endings.
@@ -35,11 +39,13 @@ impl Gateway {
             .filter(|it| it.bank == *bank)
             .filter_map(ended_in_rejection);
         self.note_endings(&Vec::from_iter(rejected)).await?;
-        let (mut out, mut released) = (Writer::file(), Vec::new());
-        let more = page.next.is_some().to_string();
-        out.open("Inbox", [("cursor", &*page.cursor), ("more", &*more)]);
-        out.new_line();
-        for transaction in &page.transactions {
+        // A reason that cannot be read holds up no page.
+        let objections = Vec::from_iter(page.transactions.iter().map(|it| self.objection(it)));
+        let objections = stream::iter(objections).buffered(IN_FLIGHT).try_collect();
+        let objections: Vec<_> = objections.await.unwrap_or_default();
+        let parts = self.later_parts(bank, &page).await;
+        let (mut out, mut released) = (open_page(&page), Vec::new());
+        for (at, transaction) in page.transactions.iter().enumerate() {
             let Some(payment) = transaction.payment() else {
                 continue;
             };
@@ -60,7 +66,9 @@ impl Gateway {
                 None => is_incoming && matches!(payment.outcome, Outcome::Settled | Outcome::Held),
             };
             if is_shown {
-                self.item(&mut out, transaction, payment);
+                let objection = objections.get(at).cloned().flatten();
+                let is_later_part = parts.contains(&transaction.seqno);
+                self.item(&mut out, transaction, payment, objection, is_later_part);
             }
         }
         out.close("Inbox");
@@ -76,6 +84,29 @@ impl Gateway {
         self.rejections.note(rejections.collect()).await
     }
 
+    /// Those returns on `page` that the ledger has not checked against their originals, since an earlier
+    /// part names those, and that fit a payment of this bank's.
+    async fn later_parts(&self, bank: &str, page: &Page) -> HashSet<Seqno> {
+        let said = |transaction: &Transaction| {
+            let paid = transaction.payment()?;
+            paid.group.filter(|_| paid.returns.is_none())?;
+            let Item { names, content, .. } = attached(paid)?;
+            let said = self.agents.movement(&names, &content.ok()?).ok()?;
+            let original = said.returns.as_ref().filter(|it| it.bank == bank)?.id;
+            Some((original, (transaction.seqno, said)))
+        };
+        let (ids, parts): (Vec<_>, Vec<_>) = page.transactions.iter().filter_map(said).unzip();
+        // If they cannot be read, each part is still shown, as a camt.054.
+        let originals = self.client.payments(&ids).await.unwrap_or_default();
+        let fitting = parts
+            .into_iter()
+            .zip(originals)
+            .filter_map(|((seqno, said), original)| {
+                may_return(&said, original?.payment()?).then_some(seqno)
+            });
+        fitting.collect()
+    }
+
     /// By the ledger, since the file of agents may lack an account. A bank can read only its own.
     async fn owns(&self, account: &str) -> Result<bool, Error> {
         match self.client.account(account).await {
@@ -84,31 +115,30 @@ impl Gateway {
         }
     }
 
-    fn item(&self, out: &mut Writer, transaction: &Transaction, payment: &RecordedPayment) {
-        let time = transaction.time.map(|it| it.to_string());
-        let facts = [
-            ("seqno", Some(transaction.seqno.to_string())),
-            ("time", time.clone()),
-            ("status", Some(payment.outcome.status().into())),
-            ("bank", Some(payment.bank.clone())),
-            ("id", payment.id.map(|it| it.to_string())),
-            ("expires", payment.expires.map(|it| it.to_string())),
-        ];
-        out.open(
-            "Item",
-            facts
-                .iter()
-                .filter_map(|(name, it)| Some((*name, it.as_deref()?))),
-        );
-        let uetr = |id: Option<PaymentId>| Uetr::new(id?.as_str());
+    fn item(
+        &self,
+        out: &mut Writer,
+        transaction: &Transaction,
+        payment: &RecordedPayment,
+        objection: Option<Objection>,
+        is_later_part: bool,
+    ) {
+        open_item(out, transaction, payment, payment.outcome.status());
+        let key = |id: Option<PaymentId>| Key::parse(id?.as_str());
         if let Some(ending) = payment.held_at.and(PaymentResult::of(transaction)) {
+            let key = key(payment.id);
             let names = Names {
-                uetr: uetr(payment.id),
+                transaction: key.as_ref().and_then(Key::transaction).map(String::from),
+                key,
                 end_to_end: Some(payment.reference.clone()),
                 ..Names::default()
             };
-            status::write(out, &new_header(), &[reasons::told(names, ending)]);
-        } else if let Some(message) = self.true_message(payment) {
+            status::write(
+                out,
+                &new_header(),
+                &[reasons::told(names, ending, objection)],
+            );
+        } else if let Some(message) = self.true_message(payment, is_later_part) {
             message.write(out);
         } else {
             // A hold is answered by the UETR that is shown. Its original's may be another hold's.
@@ -116,11 +146,12 @@ impl Gateway {
             let original = payment.returns.as_ref().filter(|_| !is_pending);
             let entry = Entry {
                 seqno: transaction.seqno.0,
-                time,
+                time: transaction.time.map(|it| it.to_string()),
+                date: None,
                 minor_units: payment.amount.cast_signed(),
                 is_pending,
                 is_return: payment.returns.is_some(),
-                uetr: uetr(original.map(|it| it.id).or(payment.id)),
+                key: key(original.map(|it| it.id).or(payment.id)),
                 counterparty: &payment.from,
                 reference: &payment.reference,
             };
@@ -130,25 +161,58 @@ impl Gateway {
             };
             // One payment that ISO cannot express must not hold up those after it.
             if let Err(fault) = account.notification(out, &new_header(), &entry) {
-                out.open("NoDocument", [("reason", &*fault.text)]);
-                out.close("NoDocument");
+                no_document(out, &fault);
             }
         }
         out.close("Item");
         out.new_line();
     }
 
-    fn true_message(&self, paid: &RecordedPayment) -> Option<Single> {
+    fn true_message(&self, paid: &RecordedPayment, is_later_part: bool) -> Option<Single> {
         let Item { names, content, .. } = attached(paid)?;
         let transfer = content.ok()?;
         let said = self.agents.movement(&names, &transfer).ok()?;
         let is_true = (said.id, &said.from, &said.to) == (paid.id, &paid.from, &paid.to)
             && (said.amount, &said.currency) == (paid.amount, &paid.currency)
-            && said.returns == paid.returns;
+            && (said.returns == paid.returns || is_later_part);
         // A pacs.004 has only its original's UETR, so an answer to it would name another payment.
         let is_held_return = names.is_return() && paid.outcome == Outcome::Held;
         (is_true && !is_held_return).then_some(transfer.single)
     }
+}
+
+pub(crate) fn open_page(page: &Page) -> Writer {
+    let (mut out, more) = (Writer::file(), page.next.is_some().to_string());
+    out.open("Inbox", [("cursor", &*page.cursor), ("more", &*more)]);
+    out.new_line();
+    out
+}
+
+pub(crate) fn open_item(
+    out: &mut Writer,
+    transaction: &Transaction,
+    payment: &RecordedPayment,
+    status: &str,
+) {
+    let facts = [
+        ("seqno", Some(transaction.seqno.to_string())),
+        ("time", transaction.time.map(|it| it.to_string())),
+        ("status", Some(status.into())),
+        ("bank", Some(payment.bank.clone())),
+        ("id", payment.id.map(|it| it.to_string())),
+        ("expires", payment.expires.map(|it| it.to_string())),
+    ];
+    out.open(
+        "Item",
+        facts
+            .iter()
+            .filter_map(|(name, it)| Some((*name, it.as_deref()?))),
+    );
+}
+
+pub(crate) fn no_document(out: &mut Writer, fault: &Fault) {
+    out.open("NoDocument", [("reason", &*fault.text)]);
+    out.close("NoDocument");
 }
 
 /// Whether `bank` could read it without being its payer or its payee.
@@ -164,7 +228,7 @@ pub(crate) fn attached(payment: &RecordedPayment) -> Option<Item<Transfer>> {
 
 /// For the ending of a gateway's hold that the inbox gives as RJCT.
 fn ended_in_rejection(payment: &RecordedPayment) -> Option<PaymentId> {
-    let id = payment.id.filter(|id| Uetr::new(id.as_str()).is_some())?;
+    let id = payment.id.filter(|id| Key::parse(id.as_str()).is_some())?;
     let has_failed = payment.held_at.is_some() && payment.outcome != Outcome::Settled;
     has_failed.then_some(id)
 }

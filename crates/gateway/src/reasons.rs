@@ -3,16 +3,22 @@
 use kedge_books::Reason;
 use kedge_client::wire::{PaymentResult, PaymentStatus};
 use kedge_iso20022::status::{ALREADY_RETURNED, Status, Told};
-use kedge_iso20022::{Fault, Names};
+use kedge_iso20022::{Fault, Names, Objection};
 
-pub(crate) fn told(names: Names, result: PaymentResult) -> Told {
+pub(crate) fn told(names: Names, result: PaymentResult, objection: Option<Objection>) -> Told {
     let rejected = |code, text| Status::Rejected(Fault::new(code, text));
     let status = match (result.status, result.reason) {
         (PaymentStatus::Settled, _) => Status::Settled {
             time: result.time.map(|it| it.to_string()),
         },
         (PaymentStatus::Held, _) => Status::Pending,
-        (PaymentStatus::Released, _) => rejected("MS03", "released: the payee's bank refused it"),
+        (PaymentStatus::Released, _) => {
+            let fault = Fault::new("MS03", "released: the payee's bank refused it");
+            match objection {
+                Some(objection) => Status::Refused(fault, objection),
+                None => Status::Rejected(fault),
+            }
+        }
         (PaymentStatus::Expired, _) => {
             rejected("AB05", "expired: the payee's bank did not answer in time")
         }
@@ -61,7 +67,7 @@ pub(crate) fn fault(reason: Reason) -> Fault {
         ),
         Reason::AlreadyReturned => (ALREADY_RETURNED, "OrgnlUETR has been returned already"),
         Reason::BankStopped => ("AG01", "this bank's payments are stopped"),
-        Reason::IdConflict => ("AM05", "its UETR or RtrId is that of another payment"),
+        Reason::IdConflict => ("AM05", "its UETR, TxId or RtrId is that of another payment"),
         Reason::IdFromTheFuture | Reason::IdTooOld => {
             ("DT01", "the date in its id is out of range")
         }

@@ -2,10 +2,12 @@
 
 use crate::status::Header;
 use crate::writer::first;
-use crate::{Amount, Fault, Uetr, Writer};
+use crate::{Amount, Fault, Key, Writer};
 
 /// Characters in an account's `Othr/Id`.
 const ACCOUNT_ID: usize = 34;
+/// `PgNb` has five digits.
+const MAX_PAGES: usize = 99_999;
 
 #[derive(Clone, Copy)]
 pub struct Account<'a> {
@@ -19,15 +21,29 @@ pub struct Balance<'a> {
     pub time: &'a str,
 }
 
+/// One document of a business date's statement.
+pub struct Page<'a> {
+    /// The same on all of its pages.
+    pub statement: &'a str,
+    pub date: &'a str,
+    /// From 1.
+    pub number: usize,
+    pub is_last: bool,
+    /// In minor units, before its first entry and after its last.
+    pub balances: [i64; 2],
+}
+
 pub struct Entry<'a> {
     pub seqno: u64,
     pub time: Option<String>,
+    /// The business date, if it is known.
+    pub date: Option<&'a str>,
     /// Negative if the account pays.
     pub minor_units: i64,
     pub is_pending: bool,
-    /// If so, and unless it is pending, the UETR is that of the payment which is returned.
+    /// If so, and unless it is pending, the key is that of the payment which is returned.
     pub is_return: bool,
-    pub uetr: Option<Uetr>,
+    pub key: Option<Key>,
     pub counterparty: &'a str,
     pub reference: &'a str,
 }
@@ -41,11 +57,7 @@ impl Account<'_> {
         opening: Balance,
         closing: Balance,
     ) -> Result<(), Fault> {
-        out.open_document("camt.053.001.08");
-        out.open("BkToCstmrStmt", []);
-        header.write(out);
-        out.open("Stmt", []);
-        out.text("Id", &header.id);
+        open_statement(out, header, &header.id);
         out.text("CreDtTm", &header.time);
         out.within("FrToDt", |out| {
             out.text("FrDtTm", opening.time);
@@ -57,6 +69,36 @@ impl Account<'_> {
             out.text("Tp/CdOrPrtry/Cd", code);
             self.signed(out, balance.minor_units)?;
             out.text("Dt/DtTm", balance.time);
+            out.close("Bal");
+        }
+        out.new_line();
+        Ok(())
+    }
+
+    /// The same for one page. The balances between two pages are marked as intermediate.
+    pub fn begin_page(self, out: &mut Writer, header: &Header, page: &Page) -> Result<(), Fault> {
+        if page.number > MAX_PAGES {
+            let text = format!("a statement has at most {MAX_PAGES} pages, so make them longer");
+            return Err(Fault::malformed(text));
+        }
+        open_statement(out, header, page.statement);
+        out.within("StmtPgntn", |out| {
+            out.text("PgNb", &page.number.to_string());
+            out.text("LastPgInd", &page.is_last.to_string());
+        });
+        out.text("CreDtTm", &header.time);
+        self.write(out, "Acct");
+        let ends = [("OPBD", page.number == 1), ("CLBD", page.is_last)];
+        for ((code, is_the_days), minor_units) in ends.into_iter().zip(page.balances) {
+            out.open("Bal", []);
+            out.within("Tp", |out| {
+                out.text("CdOrPrtry/Cd", code);
+                if !is_the_days {
+                    out.text("SubTp/Cd", "INTM");
+                }
+            });
+            self.signed(out, minor_units)?;
+            out.text("Dt/Dt", page.date);
             out.close("Bal");
         }
         out.new_line();
@@ -98,7 +140,10 @@ impl Account<'_> {
         out.text("Sts/Cd", if entry.is_pending { "PDNG" } else { "BOOK" });
         if let Some(time) = entry.time.as_ref().filter(|_| !entry.is_pending) {
             out.text("BookgDt/DtTm", time);
-            out.text("ValDt/DtTm", time);
+            match entry.date {
+                Some(date) => out.text("ValDt/Dt", date),
+                None => out.text("ValDt/DtTm", time),
+            }
         }
         out.text("AcctSvcrRef", &seqno);
         // ISO files a return under the family of the transfer that it undoes.
@@ -111,10 +156,11 @@ impl Account<'_> {
             });
         });
         out.within("NtryDtls/TxDtls", |out| {
-            if let Some(uetr) = &entry.uetr {
+            if let Some(key) = &entry.key {
                 out.within("Refs", |out| {
                     out.id("EndToEndId", Some(entry.reference));
-                    out.text("UETR", uetr.as_str());
+                    out.text("UETR", key.uetr().unwrap_or_default());
+                    out.id("TxId", key.transaction());
                 });
             }
             let other = Account {
@@ -157,4 +203,12 @@ impl Account<'_> {
         out.text("CdtDbtInd", if minor_units < 0 { "DBIT" } else { "CRDT" });
         Ok(())
     }
+}
+
+fn open_statement(out: &mut Writer, header: &Header, id: &str) {
+    out.open_document("camt.053.001.08");
+    out.open("BkToCstmrStmt", []);
+    header.write(out);
+    out.open("Stmt", []);
+    out.text("Id", id);
 }

@@ -1,14 +1,16 @@
 //! Reads and writes the ISO 20022 messages that Kedge speaks. It knows nothing of the ledger.
 //!
-//! [`read`] takes pacs.008, pacs.009, pacs.004, pacs.028 and pacs.002. It checks the elements that
-//! say whether, when and to whom money moves, and carries the others unread.
+//! [`read`] takes pacs.008, pacs.009, pacs.004, pacs.028, pacs.002, camt.056 and camt.029. It checks
+//! the elements that say whether, when and to whom money moves, and carries the others unread.
 //! [`status`] writes pacs.002, and [`cash`] camt.053 and
 //! camt.054. Whatever text they are given, what they write is valid by ISO's schemas.
 
 mod amount;
 pub mod cash;
 mod element;
+mod key;
 mod message;
+mod objection;
 mod original;
 mod parse;
 mod read;
@@ -17,11 +19,13 @@ mod terms;
 mod writer;
 
 pub use amount::Amount;
+pub use key::{Key, MAX_KEY_BYTES};
 pub use message::{
-    Agent, Body, Item, Message, Names, Query, Single, Transfer, Uetr, Verdict, main_office,
+    Agent, Body, Item, Message, Names, Query, Recall, Single, Transfer, Verdict, main_office,
 };
+pub use objection::Objection;
 pub use original::{Described, Kind, Paid};
-pub use read::{read, read_single};
+pub use read::{read, read_recall, read_single};
 pub use terms::{Given, Party, Terms};
 pub use writer::Writer;
 

@@ -2,11 +2,9 @@
 
 use std::sync::Arc;
 
-use uuid::fmt::Hyphenated;
-use uuid::{Uuid, Variant, Version};
-
 use crate::{
-    Amount, Described, Fault, Kind, MAX_PACKED_BYTES, MAX_SINGLE_BYTES, Terms, Writer, read_single,
+    Amount, Described, Fault, Key, Kind, MAX_PACKED_BYTES, MAX_SINGLE_BYTES, Objection, Terms,
+    Writer, read_recall, read_single,
 };
 
 /// Attachments are among a payment's values, so this must never change.
@@ -29,6 +27,8 @@ pub enum Body {
     Queries(Vec<Item<Query>>),
     /// pacs.002.
     Verdicts(Vec<Item<Verdict>>),
+    /// camt.056 or camt.029.
+    Recall(Box<Recall>),
 }
 
 /// One transaction of a message. A fault in it leaves the others sound.
@@ -51,7 +51,7 @@ pub struct Names {
     pub end_to_end: Option<String>,
     /// `TxId`, or a return's `RtrId`.
     pub transaction: Option<String>,
-    pub uetr: Option<Uetr>,
+    pub key: Option<Key>,
 }
 
 impl Names {
@@ -59,27 +59,9 @@ impl Names {
         Kind::of(self.kind.as_deref().unwrap_or_default())
     }
 
-    /// If so, the UETR is that of the payment which is returned.
+    /// If so, the key is that of the payment which is returned.
     pub fn is_return(&self) -> bool {
         self.kind() == Kind::Return
-    }
-}
-
-/// A UUIDv4, in lower case.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Uetr(String);
-
-impl Uetr {
-    pub fn new(text: &str) -> Option<Self> {
-        let uuid = Uuid::try_parse(text).ok()?;
-        let is_sound = text.len() == Hyphenated::LENGTH
-            && uuid.get_version() == Some(Version::Random)
-            && uuid.get_variant() == Variant::RFC4122;
-        is_sound.then(|| Self(text.to_ascii_lowercase()))
-    }
-
-    pub fn as_str(&self) -> &str {
-        &self.0
     }
 }
 
@@ -112,7 +94,7 @@ impl Agent {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transfer {
-    pub uetr: Uetr,
+    pub key: Key,
     pub payer: Agent,
     pub payee: Agent,
     pub amount: Amount,
@@ -192,14 +174,44 @@ impl Single {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Query {
-    pub uetr: Uetr,
+    pub key: Key,
     pub about: Described,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verdict {
-    pub uetr: Uetr,
+    pub key: Key,
     pub payer: Agent,
     pub accepts: bool,
+    /// Why it refuses, if it says.
+    pub objection: Option<Objection>,
     pub about: Described,
+}
+
+/// A request to give one transfer back, or its answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recall {
+    pub is_answer: bool,
+    pub key: Key,
+    /// Those of that transfer.
+    pub original: Names,
+    pub about: Described,
+    pub assigner: Option<Agent>,
+    pub assignee: Option<Agent>,
+    pub debtors_agent: Option<Agent>,
+    /// The whole `Document`.
+    pub single: Single,
+}
+
+impl Recall {
+    /// What travels through the ledger. [`read_recall`] makes the same of it.
+    pub fn attachment(&self) -> Result<Vec<u8>, Fault> {
+        let bytes = self.single.packed()?;
+        match read_recall(&bytes).is_some_and(|copy| copy == *self) {
+            true => Ok(bytes),
+            false => Err(Fault::malformed(
+                "the message cannot be passed on unchanged",
+            )),
+        }
+    }
 }

@@ -12,24 +12,70 @@ use crate::message::main_office;
 use crate::parse::TagLimits;
 use crate::terms::{check_is_direct, check_is_no_copy, is_of_four_digits};
 use crate::{
-    Agent, Amount, Body, Described, Fault, Item, Kind, MAX_PACKED_BYTES, MAX_SINGLE_BYTES,
-    MAX_TRANSACTIONS, Message, Names, Query, Single, Terms, Transfer, Uetr, Verdict, Writer, parse,
+    Agent, Amount, Body, Described, Fault, Item, Key, Kind, MAX_PACKED_BYTES, MAX_SINGLE_BYTES,
+    MAX_TRANSACTIONS, Message, Names, Objection, Query, Recall, Single, Terms, Transfer, Verdict,
+    Writer, parse,
 };
 
 const TOTALS: [&str; 3] = ["CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"];
 /// ACTC is how a payee accepts in FedNow and RTP. ACWC is not among them, since it changes something.
 const ACCEPTANCES: [&str; 6] = ["ACTC", "ACCP", "ACSP", "ACSC", "ACCC", "ACWP"];
 
-/// Where a transaction has its instruction's id, its end-to-end id, its own id, and the UETR.
-type NamePaths = [&'static str; 4];
-const OF_TRANSFER: NamePaths = [
-    "PmtId/InstrId",
-    "PmtId/EndToEndId",
-    "PmtId/TxId",
-    "PmtId/UETR",
-];
-const OF_RETURN: NamePaths = ["OrgnlInstrId", "OrgnlEndToEndId", "RtrId", "OrgnlUETR"];
-const OF_ORIGINAL: NamePaths = ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"];
+/// Where a transaction names itself, and the transfer that it is or speaks of.
+struct NamePaths {
+    /// Its instruction's id, its end-to-end id and its own.
+    ids: [&'static str; 3],
+    uetr: &'static str,
+    /// Without that, the transfer's `TxId`, and the first of these agents.
+    transaction: &'static str,
+    /// None is in the group's header, so that no repeat under another header has another key.
+    agents: &'static [&'static str],
+}
+
+const OF_TRANSFER: NamePaths = NamePaths {
+    ids: ["PmtId/InstrId", "PmtId/EndToEndId", "PmtId/TxId"],
+    uetr: "PmtId/UETR",
+    transaction: "PmtId/TxId",
+    agents: &["DbtrAgt", "Dbtr", "InstgAgt"],
+};
+const OF_QUERY: NamePaths = NamePaths {
+    ids: ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId"],
+    uetr: "OrgnlUETR",
+    transaction: "OrgnlTxId",
+    agents: &["OrgnlTxRef/DbtrAgt", "OrgnlTxRef/Dbtr/Agt", "InstgAgt"],
+};
+const OF_VERDICT: NamePaths = NamePaths {
+    agents: &["OrgnlTxRef/DbtrAgt", "OrgnlTxRef/Dbtr/Agt", "InstdAgt"],
+    ..OF_QUERY
+};
+const OF_RETURN: NamePaths = NamePaths {
+    ids: ["OrgnlInstrId", "OrgnlEndToEndId", "RtrId"],
+    ..OF_VERDICT
+};
+
+impl NamePaths {
+    fn key(&self, item: Element, last_resort: Option<&Agent>) -> Result<Key, Fault> {
+        if let Some(uetr) = item.find(self.uetr)? {
+            let key = Key::of_uetr(&uetr.token()?);
+            return key.ok_or_else(|| uetr.malformed("is not a UUID of version 4"));
+        }
+        let lacking = |what: &str| {
+            let problem = format!("is missing, so it needs {what}");
+            Fault::new("CH21", format!("{}/{} {problem}", item.name(), self.uetr))
+        };
+        let id = item.id_at(self.transaction)?;
+        let id = id.ok_or_else(|| lacking(self.transaction))?;
+        let [.., own] = self.ids;
+        item.find(own)?.ok_or_else(|| lacking(own))?;
+        let agent = (self.agents.iter()).find_map(|path| agent_at(item, path)?.ok());
+        let agent = agent
+            .or(last_resort.cloned())
+            .ok_or_else(|| lacking(self.agents[0]))?;
+        Key::of_transaction(&agent, &id).ok_or_else(|| {
+            lacking("a TxId that is provided, and an agent with no _, of 60 bytes in all at most")
+        })
+    }
+}
 
 pub fn read(bytes: &[u8]) -> Message {
     let mut names = Names::default();
@@ -39,17 +85,28 @@ pub fn read(bytes: &[u8]) -> Message {
 
 /// The one transfer in what travels with a payment.
 pub fn read_single(bytes: &[u8]) -> Option<Item<Transfer>> {
+    let (Body::Transfers(all) | Body::Announcements(all, _)) = read_packed(bytes)? else {
+        return None;
+    };
+    let [only] = <[_; 1]>::try_from(all).ok()?;
+    Some(only)
+}
+
+/// The same for a recall or its answer.
+pub fn read_recall(bytes: &[u8]) -> Option<Recall> {
+    match read_packed(bytes)? {
+        Body::Recall(recall) => Some(*recall),
+        _ => None,
+    }
+}
+
+fn read_packed(bytes: &[u8]) -> Option<Body> {
     let bytes = Some(bytes).filter(|it| it.len() <= MAX_PACKED_BYTES)?;
     let is_packed = bytes.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes());
     let unpacked = is_packed.then(|| zstd::bulk::decompress(bytes, MAX_SINGLE_BYTES));
     let unpacked = unpacked.transpose().ok()?;
     let bytes = unpacked.as_deref().unwrap_or(bytes);
-    let body = read_body(bytes, TagLimits::OF_SINGLE, &mut Names::default());
-    let Ok(Body::Transfers(all) | Body::Announcements(all, _)) = body else {
-        return None;
-    };
-    let [only] = <[_; 1]>::try_from(all).ok()?;
-    Some(only)
+    read_body(bytes, TagLimits::OF_SINGLE, &mut Names::default()).ok()
 }
 
 fn read_body(bytes: &[u8], limits: TagLimits, names: &mut Names) -> Result<Body, Fault> {
@@ -63,8 +120,10 @@ fn read_body(bytes: &[u8], limits: TagLimits, names: &mut Names) -> Result<Body,
         Some("pacs.004.001.") => ("PmtRtr", "TxInf", transfers),
         Some("pacs.028.001.") => ("FIToFIPmtStsReq", "TxInf", queries),
         Some("pacs.002.001.") => ("FIToFIPmtStsRpt", "TxInfAndSts", verdicts),
+        Some("camt.056.001.") => return recall(Element(document), kind, names, false),
+        Some("camt.029.001.") => return recall(Element(document), kind, names, true),
         _ => {
-            let known = "pacs.008, pacs.009, pacs.004, pacs.028 or pacs.002";
+            let known = "pacs.008, pacs.009, pacs.004, pacs.028, pacs.002, camt.056 or camt.029";
             return Err(Fault::new(
                 "AG03",
                 format!("Document is a {kind:.35}, and must be a {known}"),
@@ -85,6 +144,7 @@ fn read_body(bytes: &[u8], limits: TagLimits, names: &mut Names) -> Result<Body,
             root,
             header,
             items,
+            payer: None,
         }),
         _ => Err(items[0].fault("AM18", format_args!("occurs over {MAX_TRANSACTIONS} times"))),
     }
@@ -97,6 +157,8 @@ struct Group<'a> {
     root: Element<'a>,
     header: Element<'a>,
     items: Vec<Element<'a>>,
+    /// The agent for a key, where a transaction names none.
+    payer: Option<Agent>,
 }
 
 fn transfers(group: &Group) -> Result<Body, Fault> {
@@ -133,12 +195,12 @@ fn transfers(group: &Group) -> Result<Body, Fault> {
         }
         terms_of_all.clone()?.with(*item, day)
     };
-    let transfer = |item: Element, _: &Names, uetr| {
+    let transfer = |item: Element, _: &Names, key| {
         let day = day_of(item)?.or(day_of_all.clone()?);
         let amount = Amount::read(item.need(amount)?)?;
         let (payer, payee) = (payer(&item)?, payee(&item)?);
         Ok(Transfer {
-            uetr,
+            key,
             amount,
             terms: terms(&item, day.transpose()?, [&payer, &payee]),
             payer,
@@ -190,25 +252,23 @@ fn require_kind(is_sound: bool, what: &str) -> Result<(), Fault> {
 }
 
 fn queries(group: &Group) -> Result<Body, Fault> {
-    let query = |item: Element, original: &Names, uetr| {
+    let query = |item: Element, original: &Names, key| {
         // The UETR of a recall is that of its transfer, which has settled although the recall has not.
         let is_payment = original.is_return() || original.kind().may_be_a_transfer();
         require_kind(is_payment, "no transfer or return")?;
         let about = Described::read(item, original)?;
-        Ok(Query { uetr, about })
+        Ok(Query { key, about })
     };
-    Ok(Body::Queries(group.each(
-        OF_ORIGINAL,
-        group.original(),
-        query,
-    )))
+    Ok(Body::Queries(group.each(OF_QUERY, group.original(), query)))
 }
 
 fn verdicts(group: &Group) -> Result<Body, Fault> {
     let of_all = group.root.find("OrgnlGrpInfAndSts/GrpSts");
     let of_all = of_all.and_then(|it| it.map(accepts).transpose());
     let payer = group.agent("InstdAgt", &["OrgnlTxRef/DbtrAgt"]);
-    let verdict = |item: Element, original: &Names, uetr| {
+    let objection_to_all = group.root.find("OrgnlGrpInfAndSts").ok().flatten();
+    let objection_to_all = objection_to_all.and_then(Objection::read);
+    let verdict = |item: Element, original: &Names, key| {
         // To accept a request to cancel a transfer must not settle that transfer.
         let may_be_held = original.kind().may_tell_of_a_transfer();
         require_kind(may_be_held, "no transfer that can be held")?;
@@ -220,30 +280,93 @@ fn verdicts(group: &Group) -> Result<Body, Fault> {
             Some(own) => accepts(own)?,
             None => of_all.clone()?.ok_or_else(|| item.lacks("TxSts"))?,
         };
+        let objection = Objection::read(item).or_else(|| objection_to_all.clone());
         Ok(Verdict {
-            uetr,
+            key,
+            objection: objection.filter(|_| !accepts),
             payer: payer(&item)?,
             accepts,
             about: Described::read(item, original)?,
         })
     };
     Ok(Body::Verdicts(group.each(
-        OF_ORIGINAL,
+        OF_VERDICT,
         group.original(),
         verdict,
     )))
 }
 
+/// It goes whole to one bank, so it may speak of only one transfer.
+fn recall(
+    document: Element,
+    kind: &str,
+    names: &mut Names,
+    is_answer: bool,
+) -> Result<Body, Fault> {
+    let (root, details, item, paths) = match is_answer {
+        true => ("RsltnOfInvstgtn", "CxlDtls", "TxInfAndSts", OF_VERDICT),
+        false => ("FIToFIPmtCxlReq", "Undrlyg", "TxInf", OF_QUERY),
+    };
+    let root = document.need(root)?;
+    let header = root.need("Assgnmt")?;
+    names.message = Some(header.need("Id")?.id()?);
+    parse::check_names(document.0)?;
+    check_is_no_copy(document)?;
+    let only = |parent: Element<'_>, name| match parent.all(name).nth(1) {
+        Some(second) => {
+            Err(second?.fault("AM18", "occurs twice; send a message for each transfer"))
+        }
+        None => Ok(()),
+    };
+    only(root, details)?;
+    let details = root.need(details)?;
+    only(details, item)?;
+    let item = details.need(item)?;
+    let [assigner, assignee] = ["Assgnr/Agt", "Assgne/Agt"].map(|it| agent_at(header, it)?.ok());
+    let group = Group {
+        is_no_copy: Ok(()),
+        names,
+        kind,
+        root: details,
+        header,
+        items: vec![item],
+        payer: if is_answer { &assignee } else { &assigner }.clone(),
+    };
+    let read = |item: Element, original: &Names, key| {
+        let names_the_recall = is_answer && original.kind() == Kind::Recall;
+        require_kind(
+            original.kind().may_be_a_transfer() || names_the_recall,
+            "no transfer",
+        )?;
+        Ok((key, Described::read(item, original)?))
+    };
+    let found = group.each(paths, group.original(), read).remove(0);
+    let (key, about) = found.content?;
+    let (mut head, mut tail) = (Writer::default(), Writer::default());
+    head.open_document(kind);
+    tail.close("Document");
+    Ok(Body::Recall(Box::new(Recall {
+        is_answer,
+        key,
+        original: found.names,
+        about,
+        assigner,
+        assignee,
+        debtors_agent: agent_at(item, "OrgnlTxRef/DbtrAgt").and_then(Result::ok),
+        single: single(&head.take().into(), root, &tail.take().into())?,
+    })))
+}
+
 impl<'a> Group<'a> {
     fn each<T>(
         &self,
-        [ids @ .., uetr_path]: NamePaths,
+        paths: NamePaths,
         message_of: impl Fn(Element<'a>) -> Result<Names, Fault>,
-        content: impl Fn(Element<'a>, &Names, Uetr) -> Result<T, Fault>,
+        content: impl Fn(Element<'a>, &Names, Key) -> Result<T, Fault>,
     ) -> Vec<Item<T>> {
         let read = |&item: &Element<'a>| {
-            let (message, uetr) = (message_of(item), item.need(uetr_path).and_then(uetr));
-            let ids = ids.map(|path| item.id_at(path));
+            let (message, key) = (message_of(item), paths.key(item, self.payer.as_ref()));
+            let ids = paths.ids.map(|path| item.id_at(path));
             let mut faults = ids.iter().filter_map(|it| it.as_ref().err());
             let fault = faults.next().or(message.as_ref().err()).cloned();
             let [instruction, end_to_end, transaction] = ids.map(Result::unwrap_or_default);
@@ -251,13 +374,13 @@ impl<'a> Group<'a> {
                 instruction,
                 end_to_end,
                 transaction,
-                uetr: uetr.clone().ok(),
+                key: key.clone().ok(),
                 ..message.unwrap_or_default()
             };
             Item {
-                spelling: (fault.is_none() && uetr.is_ok()).then(|| spelling(item)),
+                spelling: (fault.is_none() && key.is_ok()).then(|| spelling(item)),
                 content: fault
-                    .map_or(uetr, Err)
+                    .map_or(key, Err)
                     .and_then(|it| content(item, &names, it)),
                 names,
             }
@@ -376,10 +499,6 @@ fn spelling(element: Element) -> String {
     let mut out = Writer::default();
     element.copy(&mut out);
     out.take()
-}
-
-fn uetr(element: Element) -> Result<Uetr, Fault> {
-    Uetr::new(&element.token()?).ok_or_else(|| element.malformed("is not a UUID of version 4"))
 }
 
 /// The outer fault is in finding it, and the inner one in reading it.

@@ -1,6 +1,6 @@
 //! Writes pacs.002, which says how payments stand.
 
-use crate::{Fault, Names, Writer};
+use crate::{Fault, Key, Names, Objection, Writer};
 
 /// ISO's word for an id that must be given, but is not known.
 pub(crate) const UNKNOWN: &str = "NOTPROVIDED";
@@ -31,6 +31,8 @@ pub enum Status {
     },
     Pending,
     Rejected(Fault),
+    /// Rejected by its payee, whose code takes the place of the fault's.
+    Refused(Fault, Objection),
     /// Nothing is said of the payment, which may have settled or may yet.
     Untold(Fault),
 }
@@ -62,6 +64,18 @@ pub fn write_refusal(out: &mut Writer, header: &Header, message: &Names, fault: 
     });
 }
 
+/// Says that a recall or its answer is with the other bank. It names no transfer, so that nobody takes
+/// it for that transfer's status.
+pub fn write_delivery(out: &mut Writer, header: &Header, message: &Names, seqno: u64) {
+    report(out, header, |out| {
+        out.within("OrgnlGrpInfAndSts", |out| {
+            original(out, message);
+            out.text("GrpSts", "RCVD");
+            out.text("StsRsnInf/AddtlInf", &format!("delivered at seqno {seqno}"));
+        });
+    });
+}
+
 fn report(out: &mut Writer, header: &Header, content: impl FnOnce(&mut Writer)) {
     out.open_document("pacs.002.001.10");
     out.within("FIToFIPmtStsRpt", |out| {
@@ -85,8 +99,8 @@ fn transaction(
     out.id("OrgnlInstrId", names.instruction.as_deref());
     out.id("OrgnlEndToEndId", names.end_to_end.as_deref());
     out.id("OrgnlTxId", names.transaction.as_deref());
-    if let Some(uetr) = &names.uetr {
-        out.text("OrgnlUETR", uetr.as_str());
+    if let Some(uetr) = names.key.as_ref().and_then(Key::uetr) {
+        out.text("OrgnlUETR", uetr);
     }
     match status {
         Status::Settled { time } => {
@@ -100,6 +114,10 @@ fn transaction(
         Status::Rejected(fault) => {
             out.text("TxSts", "RJCT");
             reason(out, fault);
+        }
+        Status::Refused(fault, objection) => {
+            out.text("TxSts", "RJCT");
+            objection.write(out, &fault.text);
         }
         Status::Untold(fault) => reason(out, fault),
     }

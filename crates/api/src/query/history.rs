@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_books::{
     BankId, Directory, Limit, Origin, Principal, Signer, Transaction, View, changes_bank,
-    closes_for, hold_parties, is_change, parties, readers,
+    closes_for, hold_parties, is_change, is_message, parties, readers,
 };
 use kedge_history::{AccountIndex, Authors, History, Past, Present, Subject};
 use kedge_ids::Ids;
@@ -250,7 +250,7 @@ impl Ledger {
         let is_shown = |leaf: &[u8]| match kinds {
             Kinds::Payments | Kinds::All if among.is_some() => may_prove(reader, leaf),
             Kinds::Payments => paid(leaf).is_some(),
-            Kinds::Settled => paid(leaf) == Some(true),
+            Kinds::Settled => paid(leaf) == Some(true) && !is_message(leaf),
             // With holds, any bank could stop another's older program by sending it one.
             Kinds::All => {
                 reader.is_none_or(|bank| paid(leaf).is_some() || changes_bank(leaf, bank))

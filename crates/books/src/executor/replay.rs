@@ -247,6 +247,9 @@ impl<'a> Prepared<'a> {
         seqno: Seqno,
         record: PaymentRecord<'a>,
     ) -> Result<(), Malformed> {
+        if record.order.amount == 0 && books.state.format < Format::V5 {
+            return Err(Malformed("a leaf is of a later format than the ledger"));
+        }
         let (origin, bank, start) = *self.request.get_or_insert_with(|| {
             let bank = books.state.directory.bank_number(record.origin.bank);
             (

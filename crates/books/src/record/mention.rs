@@ -31,6 +31,11 @@ pub enum Mention<'a> {
     Change(RecordedAccountChange),
 }
 
+/// Whether `leaf` is a payment of the amount 0.
+pub fn is_message(leaf: &[u8]) -> bool {
+    matches!(mention(leaf), Some(Mention::Payment { amount: 0, .. }))
+}
+
 /// `None` unless `leaf` is a payment, or opens or changes an account.
 #[inline]
 pub fn mention(leaf: &[u8]) -> Option<Mention<'_>> {

@@ -70,6 +70,11 @@ impl<'a> PartBytes<'a> {
         self.flags & HOLD != 0
     }
 
+    /// Whether a payment with these may have the amount 0.
+    pub fn suit_a_message(&self) -> bool {
+        self.flags & (ATTACHMENT | HOLD | RETURNS) == ATTACHMENT
+    }
+
     /// Whether they are no more than [`Parts::of_ending`].
     pub fn suit_an_ending(&self) -> bool {
         self.flags & !RETURNS == HOLD

@@ -76,6 +76,9 @@ impl<'a> PaymentRecord<'a> {
         } else if !record.origin.has_channel() {
             return Err(Malformed("a payment has neither an id nor a channel"));
         }
+        if record.order.amount == 0 && !record.order.parts.suit_a_message() {
+            return Err(Malformed("an amount is out of range"));
+        }
         Ok(record)
     }
 

@@ -47,7 +47,7 @@ pub(crate) struct Flows(HashMap<(u32, u64), u128>);
 impl Flows {
     #[inline]
     pub fn pay(&mut self, banks: [BankNumber; 2], currency: Currency, amount: u128) {
-        if banks[0] != banks[1] {
+        if banks[0] != banks[1] && amount > 0 {
             self.add(banks, currency, amount);
         }
     }

@@ -106,7 +106,7 @@ fn added_up(all: &[Transaction], first: Seqno, last: Seqno) -> Vec<Position> {
         let held = &mut books.get_mut(&payer).unwrap().held;
         *held += u128::from(amount) * u128::from(payment.outcome == Outcome::Held);
         *held -= u128::from(amount) * u128::from(payment.held_at.is_some());
-        if payment.outcome != Outcome::Settled || payer == payee {
+        if payment.outcome != Outcome::Settled || payer == payee || amount == 0 {
             continue;
         }
         for (own, other, paid, received) in [(payer, payee, amount, 0), (payee, payer, 0, amount)] {
@@ -174,6 +174,12 @@ fn every_closing_is_what_the_transactions_add_up_to() {
     let count = |is_so: fn(&Position) -> bool| positions.iter().filter(|it| is_so(it)).count();
     assert!(count(|it| it.held > 0 && it.with.len() == 2 && it.opening != 0) > 50);
     assert!(count(|it| it.paid > u64::MAX.into()) > 0);
+}
+
+#[test]
+fn a_message_is_in_no_closing() {
+    let days = (0..8).flat_map(|seed| checked_closings(&Run::with_messages(seed, 300).leader));
+    assert!(days.count() > 0);
 }
 
 #[test]

@@ -1,15 +1,18 @@
 //! The files of ISO 20022: the agents, a message to pay, and a statement.
 
+use std::fs::File;
 use std::io::Write;
-use std::path::Path;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail};
+use kedge_books::Date;
 use kedge_client::wire::files;
 use kedge_client::{Movement, Statement};
-use kedge_gateway::{Agents, Route, new_header};
-use kedge_iso20022::cash::{Account, Balance, Entry};
-use kedge_iso20022::{Body, Item, MAX_MESSAGE_BYTES, Transfer, Uetr, Writer};
-use kedge_trust::Time;
+use kedge_gateway::{Agents, Route, known_as, new_header};
+use kedge_iso20022::cash::{Account, Balance, Entry, Page};
+use kedge_iso20022::{Body, Item, MAX_MESSAGE_BYTES, Transfer, Writer};
+use kedge_trust::{Hash, Time};
 use serde::Deserialize;
 use tempfile::NamedTempFile;
 
@@ -103,7 +106,7 @@ pub async fn save_statement(
     while let Some(movements) = statement.next().await? {
         count += movements.len();
         for movement in &movements {
-            (account.entry(&mut out, &entry(movement))).with_context(unwritable)?;
+            (account.entry(&mut out, &entry(movement, None))).with_context(unwritable)?;
         }
         (draft.write_all(out.take().as_bytes())).with_context(unwritable)?;
     }
@@ -113,15 +116,88 @@ pub async fn save_statement(
     Ok(count)
 }
 
-fn entry(movement: &Movement) -> Entry<'_> {
-    let id = movement.returns.or(movement.id);
+/// Saves a business date as a camt.053 for each page, and gives their files and the count of movements.
+/// No page has its name until all of them have added up.
+pub async fn save_pages(
+    mut statement: Statement,
+    date: Date,
+    size: NonZeroUsize,
+    path: &Path,
+) -> anyhow::Result<(Vec<PathBuf>, usize)> {
+    let (closing, date) = (statement.closing.clone(), date.to_string());
+    let account = Account {
+        id: &closing.id,
+        currency: &closing.currency,
+    };
+    // A date that closes again after a loss is another statement.
+    let own =
+        Hash::sha256(format!("{} {} {}", closing.as_of, closing.balance, closing.id).as_bytes());
+    let id = format!("{date}-{}", hex::encode(&own.0[..12]));
+    let (mut drafts, mut waiting) = (Vec::new(), Vec::new());
+    let (mut balance, mut count, mut is_whole) = (statement.opening_balance, 0, false);
+    while !is_whole || !waiting.is_empty() {
+        while !is_whole && waiting.len() <= size.get() {
+            match statement.next().await? {
+                Some(more) => waiting.extend(more),
+                None => is_whole = true,
+            }
+        }
+        let movements = Vec::from_iter(waiting.drain(..size.get().min(waiting.len())));
+        let page = Page {
+            statement: &id,
+            date: &date,
+            number: drafts.len() + 1,
+            is_last: waiting.is_empty(),
+            balances: [balance, movements.last().map_or(balance, |it| it.balance)],
+        };
+        (balance, count) = (page.balances[1], count + movements.len());
+        let name = name_of_page(path, page.number);
+        let target = folder::destination(&name)?;
+        let write = || -> anyhow::Result<_> {
+            let mut out = Writer::file();
+            account.begin_page(&mut out, &new_header(), &page)?;
+            for movement in &movements {
+                account.entry(&mut out, &entry(movement, Some(&date)))?;
+            }
+            account.end_statement(&mut out);
+            let mut draft = NamedTempFile::new_in(target.parent().unwrap_or(Path::new(".")))?;
+            draft.write_all(out.as_str().as_bytes())?;
+            // Closed, since there may be more pages than descriptors.
+            Ok(draft.into_temp_path())
+        };
+        let draft = write().with_context(|| format!("cannot write {}", name.display()))?;
+        drafts.push((name, draft, target));
+    }
+    let mut names = Vec::new();
+    for (name, draft, target) in drafts {
+        let reopened = File::open(&draft).map(|file| NamedTempFile::from_parts(file, draft));
+        (reopened.and_then(|draft| files::publish(draft, &target)))
+            .with_context(|| format!("cannot write {}", name.display()))?;
+        names.push(name);
+    }
+    Ok((names, count))
+}
+
+fn name_of_page(path: &Path, number: usize) -> PathBuf {
+    let mut name = path.file_stem().unwrap_or_default().to_owned();
+    name.push(format!("-{number:05}"));
+    if let Some(extension) = path.extension() {
+        name.push(".");
+        name.push(extension);
+    }
+    path.with_file_name(name)
+}
+
+fn entry<'a>(movement: &'a Movement, date: Option<&'a str>) -> Entry<'a> {
+    let (is_return, key) = known_as(movement.id, movement.returns);
     Entry {
         seqno: movement.seqno.0,
         time: movement.time.map(|it| it.to_string()),
+        date,
         minor_units: movement.amount,
         is_pending: false,
-        is_return: movement.returns.is_some(),
-        uetr: id.and_then(|it| Uetr::new(it.as_str())),
+        is_return,
+        key,
         counterparty: &movement.counterparty,
         reference: &movement.reference,
     }

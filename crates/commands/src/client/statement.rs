@@ -1,9 +1,11 @@
 //! `kedge statement`.
 
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::Context;
+use kedge_books::Date;
 use kedge_client::wire::{AccountParameters, files, parse_time};
 use kedge_client::{Client, Error, Movement};
 use kedge_trust::Time;
@@ -49,12 +51,19 @@ pub struct Statement {
     /// End just before this one
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<Time>,
+    /// Or cover this business date, which must have closed
+    #[arg(long, conflicts_with_all = ["since", "until"])]
+    date: Option<Date>,
     /// Write the statement to this file, and print only its totals
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
-    /// The same, as ISO 20022's camt.053. With no --until, it ends now by the service's clocks
+    /// The same, as ISO 20022's camt.053. With no --until, it ends now by the service's clocks.
+    /// With --date, each page is a file: day.xml gives day-00001.xml, and so on
     #[arg(long, value_name = "FILE", conflicts_with = "csv")]
     camt053: Option<PathBuf>,
+    /// The most entries on one of those pages
+    #[arg(long, value_name = "N", default_value = "10000", requires_all = ["date", "camt053"])]
+    page_size: NonZeroUsize,
     #[command(flatten)]
     connection: Connection,
 }
@@ -63,37 +72,56 @@ impl Statement {
     pub async fn run(mut self, out: Output) -> anyhow::Result<()> {
         let client = self.connection.client()?;
         // A camt.053 names its end, and the next begins there. So the balance is read at that time.
-        if self.camt053.is_some() && self.until.is_none() {
+        if self.camt053.is_some() && self.until.is_none() && self.date.is_none() {
             let now = service_time(&client, &self.account).await?;
             self.until = Some(Time::from_millis(now.millis() + 1));
         }
-        let mut statement = client
-            .statement(&self.account, self.since, self.until)
-            .await?;
+        let mut statement = match self.date {
+            Some(date) => client.statement_of(&self.account, date).await?,
+            None => {
+                client
+                    .statement(&self.account, self.since, self.until)
+                    .await?
+            }
+        };
         let (opening, closing) = (statement.opening_balance, statement.closing.clone());
         let (first, last) = (
             balance_row("opening", self.since, opening),
             balance_row("closing", self.until, closing.balance),
         );
-        let report = json!({
+        let mut report = json!({
             "account": closing.id, "currency": closing.currency, "since": self.since, "until": self.until,
             "opening_balance": opening, "closing_balance": closing.balance, "as_of": closing.as_of,
         });
+        if let Some(date) = self.date {
+            report["date"] = json!(date);
+        }
         let title = format!(
             "{:?} in minor units of {}, up to seqno {}",
             closing.id, closing.currency, closing.as_of
         );
-        let saved = |mut report: Value, path: &Path, count: usize| {
+        let saved = |mut report: Value, (path, others): (&Path, &str), count: usize| {
             (report["file"], report["count"]) = (json!(path.to_string_lossy()), count.into());
             let totals = format!("{count} movements from {opening} to {}", closing.balance);
             out.print(
                 &report,
-                format!("{title}: {totals}, saved as {}.", path.display()),
+                format!("{title}: {totals}, saved as {}{others}.", path.display()),
             )
         };
+        if let Some((path, date)) = self.camt053.as_ref().zip(self.date) {
+            let (pages, count) =
+                messages::save_pages(statement, date, self.page_size, path).await?;
+            report["pages"] = pages.iter().map(|it| it.to_string_lossy()).collect();
+            let others = format!(" and {} more", pages.len() - 1);
+            return saved(
+                report,
+                (&pages[0], if pages.len() > 1 { &others } else { "" }),
+                count,
+            );
+        }
         if let Some((path, until)) = self.camt053.as_ref().zip(self.until) {
             let count = messages::save_statement(statement, (self.since, until), path).await?;
-            return saved(report, path, count);
+            return saved(report, (path, ""), count);
         }
         let Some(path) = &self.csv else {
             // Only a whole statement that adds up is printed.
@@ -132,7 +160,7 @@ impl Statement {
         draft
             .and_then(|draft| files::publish(draft, &target))
             .with_context(unwritable)?;
-        saved(report, path, count)
+        saved(report, (path, ""), count)
     }
 }
 

@@ -70,6 +70,8 @@ impl Engine {
         let call = |leader: Arc<Connection>| async move {
             let call = match leader.version().await? >= Version::V4 {
                 true => SubmitAll(all).under(self.core.identity),
+                // It could not decode the call.
+                false if all.iter().any(has_message) => return Err(Refusal::no_leader()),
                 false => Submit::of(all)
                     .expect("there is one")
                     .under(self.core.identity),
@@ -309,6 +311,10 @@ impl Engine {
             () = self.until_leader(|now| now != Some(id)) => Err(Refusal::outcome_unknown()),
         }
     }
+}
+
+fn has_message(submission: &Submission) -> bool {
+    matches!(&submission.request, Request::Payments(batch) if batch.has_message())
 }
 
 fn not_queued<T>(error: mpsc::error::TrySendError<T>) -> Refusal {

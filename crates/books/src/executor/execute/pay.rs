@@ -108,6 +108,9 @@ impl Draft<'_> {
         own: Range<usize>,
     ) -> Result<Reply, Reply> {
         let (origin, has_ids) = (batch.origin(), batch.is_extended());
+        if batch.has_message() {
+            (self.books.require(Format::V5)).map_err(|why| Reply::Changes(Err(why)))?;
+        }
         let claims = if has_ids {
             self.claims(&batch.check)?
         } else {

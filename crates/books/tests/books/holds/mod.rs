@@ -28,6 +28,16 @@ pub fn returning(payment: Payment, bank: &str, id: &str) -> Payment {
     Payment { returns, ..payment }
 }
 
+pub fn message(payment: Payment) -> Payment {
+    Payment {
+        amount: 0,
+        hold: None,
+        returns: None,
+        attachment: Some(Attachment(vec![1])),
+        ..payment
+    }
+}
+
 pub fn request(bank: &str, payments: &[Payment], atomic: bool) -> Request {
     let payments = payments.iter().map(Payment::borrowed);
     Request::Payments(match atomic {

@@ -72,12 +72,14 @@ fn by_slices(all: &[Segment], run: &[Segment], rng: &mut StdRng) -> Unverified {
 #[test]
 fn executing_tallies_deltas_pieces_and_slices_reach_one_digest_and_go_on_alike() {
     let (mut cuts, mut with_holds) = (0, 0);
-    for seed in 100..140 {
+    for seed in 100..146 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let all = segments(
-            if seed < 120 { Run::of } else { Run::with_days }(seed, 300),
-            rng,
-        );
+        let run = match seed {
+            ..120 => Run::of,
+            120..140 => Run::with_days,
+            _ => Run::with_messages,
+        };
+        let all = segments(run(seed, 300), rng);
         for (at, [last, next]) in all.array_windows().enumerate() {
             let run = &all[rng.random_range(at.saturating_sub(6)..=at)..=at];
             let (end, evidence) = (last.after.frontier(), proven(&last.evidence));

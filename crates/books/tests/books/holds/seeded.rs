@@ -25,6 +25,7 @@ pub struct Run {
     index: HashMap<IdKey, Bytes>,
     sent: Vec<(&'static str, Vec<Payment>, bool)>,
     epoch: u64,
+    has_messages: bool,
     seen: BTreeSet<String>,
 }
 
@@ -55,6 +56,13 @@ impl Run {
         run.execute(vec![silent(Request::Upgrade(Format::V5, links), |_| {})]);
         run.commit(1);
         run.run(blocks - blocks / 3)
+    }
+
+    /// The same in format 5, with payments of the amount 0 among the others.
+    pub fn with_messages(seed: u64, blocks: usize) -> Self {
+        let mut run = Self::beginning_in(Format::V5, seed);
+        run.has_messages = true;
+        run.run(blocks)
     }
 
     fn run(mut self, blocks: usize) -> Self {
@@ -97,6 +105,7 @@ impl Run {
             index: HashMap::new(),
             sent: Vec::new(),
             epoch: 0,
+            has_messages: false,
             seen: BTreeSet::new(),
         }
     }
@@ -313,6 +322,7 @@ impl Run {
             1 => payments[0] = fresh[0].clone(),
             2 => payments[0].attachment = Some(Attachment(vec![0, 255])),
             3 => atomic = !atomic,
+            4 | 5 if self.has_messages => payments[0] = message(payments[0].clone()),
             _ => {}
         }
         self.sent.push((bank, payments.clone(), atomic));
@@ -379,6 +389,8 @@ impl Run {
                         first.amount,
                         MAX_AMOUNT.min(first.amount + 1),
                     ]);
+                    // The original may be a message.
+                    payment.amount = payment.amount.max(1);
                 }
             }
         }

@@ -263,3 +263,51 @@ fn a_request_outside_the_limits_is_refused_with_the_fields_name() {
     assert!(Batch::new("north", "c", 1, &[held(payment("n1", "s1", 1), 1, None)]).is_err());
     assert!(Request::decisions("south", vec![decision("north", "a", true); 2], true).is_err());
 }
+
+#[test]
+fn a_message_needs_format_5_and_no_funds_and_is_all_that_may_have_no_amount() {
+    let sent = message(with_id("m", "s1", "n1", 1));
+    let send = || request("south", std::slice::from_ref(&sent), false);
+    let early = &mut small(Format::V4);
+    let refused = early.ask(looked_up(early, send()));
+    assert!(matches!(refused, Reply::Changes(Err(_))), "{refused:?}");
+
+    let leader = &mut small(Format::V5);
+    assert_eq!(outcome(leader, send()), Ok(Outcome::Settled));
+    assert_eq!((leader.balance("s1"), leader.balance("n1")), (0, 0));
+    assert_eq!(leader.follower().digest(), leader.executor.digest());
+
+    let others = [
+        with_id("m", "s1", "n1", 0),
+        held(sent.clone(), 1, None),
+        returning(sent.clone(), "north", "a"),
+    ];
+    assert!(others.iter().all(|it| it.borrowed().check().is_err()));
+}
+
+#[test]
+fn a_follower_takes_an_amount_of_0_only_in_a_message_of_format_5() {
+    const AMOUNT: u64 = 0x17;
+    let plain = with_id("m", "n1", "s1", AMOUNT);
+    let attached = Payment {
+        amount: AMOUNT,
+        ..message(plain.clone())
+    };
+    for (format, payment, is_taken) in [
+        (Format::V5, attached.clone(), true),
+        (Format::V4, attached.clone(), false),
+        (Format::V5, plain, false),
+        (Format::V5, held(attached, 1000, None), false),
+    ] {
+        let leader = &mut small(format);
+        let mut follower = leader.follower();
+        let (mut block, _) =
+            leader.execute(&[looked_up(leader, request("north", &[payment], false))]);
+        let mut records = block.records.to_vec();
+        let at = records.windows(8).position(|it| it == AMOUNT.to_le_bytes());
+        records[at.unwrap()] = 0;
+        block.records = records.into();
+        let end = leader.executor.state().frontier().clone();
+        assert_eq!(follower.replay_hashed(&[block], end).is_ok(), is_taken);
+    }
+}
