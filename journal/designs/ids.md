@@ -27,7 +27,7 @@ only the last few lists, even if the ledger's own time has leapt forward or gone
 
 A node that lacks a filter or a run, as after a recovery onto empty machines, asks a keeper (`keepers.rs`). Look-ups within 2 ms share a trip.
 The keeper answers from its own disk, and only if its log has the asker's root and it has searched all that the asker cannot. It gives seqnos, and the
-asker verifies those transactions. If no keeper answers, as under 0.5.0, the node waits for its own runs.
+asker verifies those transactions. If none answers, as under 0.5.0, the node reads the runs where they are, and goes on asking the keepers meanwhile (`race.rs`).
 
 ## What is believed
 

@@ -19,6 +19,7 @@ use crate::run::Run;
 /// for the UUIDv7s of the payments that were in flight when the service stopped.
 const RECENT_LISTS: u64 = 32;
 const RECENT_MILLIS: u64 = 60_000;
+pub(crate) const NO_FILTERS: &str = "the filters of earlier ids are not loaded yet";
 
 /// Every run that a process holds. It outlives each identity, so that filters stay in memory.
 #[derive(Default)]
@@ -242,7 +243,7 @@ impl Lead {
             }
             Self::Unknown(_) => Err(kedge_store::Error::Io {
                 file: kedge_store::ids::IDS.into(),
-                source: std::io::Error::other("the filters of earlier ids are not loaded yet"),
+                source: std::io::Error::other(NO_FILTERS),
             }),
         }
     }

@@ -3,34 +3,33 @@
 //! Each look-up is its caller's own task. It waits for a disk only if a filter matches, and for
 //! another machine only if this disk fails it, and those two kinds of wait have separate threads.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, select};
 use kedge_books::{BankId, IdRole, IdRunRoot, Lookup, Request, hold_parties};
 use kedge_protocol::Refusal;
+use kedge_protocol::keeper::IdMatches;
 use kedge_tasks::{offload, watch};
 use kedge_trust::{Seqno, Time, leaf};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, mpsc};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, timeout};
 
 use crate::Shelf;
-use crate::cover::Lead;
+use crate::cover::{Lead, NO_FILTERS};
 use crate::follow::View;
-use crate::keepers::{HEAD_START, Question};
+use crate::keepers::Question;
+use crate::race::race;
 use crate::search::{Found, Leads, Reach, Sought};
 
 /// Up to this many ids take less time to hash and screen than to hand to another thread.
 const INLINE_IDS: usize = 64;
-/// How many look-ups may wait at once for this disk, and as many for other machines.
+/// How many look-ups may wait at once for this disk, and as many of each kind for other machines.
 const WAITING: usize = 64;
 /// How long a look-up waits for filters that are on their way, and how long it may take in all.
 const FILTERS_TIMEOUT: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(8);
-const KEEPERS_RETRY: Duration = Duration::from_millis(50);
 
 /// The position of an id that was neither found nor ruled out, and why.
 type Doubt = (usize, String);
@@ -67,6 +66,8 @@ pub(crate) struct Shared {
     pub questions: Mutex<Option<mpsc::Sender<Question>>>,
     pub near: Arc<Semaphore>,
     far: Arc<Semaphore>,
+    /// For the transactions that a keeper names, which must not wait behind the searches that it overtook.
+    named: Arc<Semaphore>,
     pub problem: Mutex<Option<String>>,
 }
 
@@ -78,6 +79,7 @@ impl Ids {
             questions: Mutex::default(),
             near: Arc::new(Semaphore::new(WAITING)),
             far: Arc::new(Semaphore::new(WAITING)),
+            named: Arc::new(Semaphore::new(WAITING)),
             problem: Mutex::default(),
         }))
     }
@@ -200,7 +202,7 @@ impl Ids {
     ) -> Result<Searched, Doubt> {
         let began = Instant::now();
         loop {
-            let doubt = match self.resolve(&view, leads).await {
+            let doubt = match self.resolve(&view, leads, &self.0.far).await {
                 Ok(found) => return Ok(Searched::by(&view, found, None)),
                 Err(doubt) => doubt,
             };
@@ -234,40 +236,38 @@ impl Ids {
             }
         }
         far.dedup();
-        let (began, failed) = (Instant::now(), Notify::new());
-        let with_keepers = async {
-            let sought = || far.iter().map(|position| ids[*position]).collect();
-            let matches = loop {
-                match self.ask_keepers(&view, sought(), through).await {
-                    Some(matches) => break matches,
-                    None => failed.notify_one(),
-                }
-                sleep(KEEPERS_RETRY).await;
-                (began.elapsed() < FILTERS_TIMEOUT).then_some(())?;
-            };
+        let ask_keepers = || {
+            let sought = far.iter().map(|position| ids[*position]).collect();
+            self.ask_keepers(&view, sought, through)
+        };
+        let follow = async |matches: IdMatches| {
             // The keeper may have come further. The executor answers for that part.
             for (at, seqno) in matches.seqnos {
                 if (after.next()..=view.history.seqno()).contains(&seqno) {
                     near.push((far[at], ids[far[at]].0, Lead::At(seqno)));
                 }
             }
-            let found = self.resolve(&view, near).await.ok()?;
+            let found = self.resolve(&view, near, &self.0.named).await.ok()?;
             Some(Searched::by(&view, found, matches.forgotten))
         };
-        let alone = async {
-            let _either_way = timeout(HEAD_START, failed.notified()).await;
-            self.search_alone(view.clone(), leads, ids, after).await
-        };
-        match select(pin!(with_keepers), pin!(alone)).await {
-            Either::Left((Some(searched), _)) | Either::Right((Ok(searched), _)) => Ok(searched),
-            Either::Left((None, alone)) => alone.await,
-            Either::Right((Err(doubt), with_keepers)) => with_keepers.await.ok_or(doubt),
-        }
+        let alone = self.search_alone(view.clone(), leads, ids, after);
+        race(ask_keepers, follow, alone).await
     }
 
-    async fn resolve(&self, view: &Arc<View>, leads: Leads) -> Result<Found, Doubt> {
+    /// If this disk fails it, it waits for one of the places that are `far`.
+    async fn resolve(
+        &self,
+        view: &Arc<View>,
+        leads: Leads,
+        far: &Arc<Semaphore>,
+    ) -> Result<Found, Doubt> {
         if leads.is_empty() {
             return Ok(Vec::new());
+        }
+        // No read could settle such an id, so none is made for the others.
+        let mut by_id = leads.chunk_by(|a, b| a.0 == b.0);
+        if let Some(own) = by_id.find(|own| own.iter().all(|it| matches!(it.2, Lead::Unknown(_)))) {
+            return Err((own[0].0, NO_FILTERS.into()));
         }
         let leads = Arc::new(leads);
         let within = async |threads: &Arc<Semaphore>, reach| {
@@ -278,7 +278,7 @@ impl Ids {
         };
         match within(&self.0.near, Reach::OwnDisk).await {
             Ok(found) => Ok(found),
-            Err(_) => within(&self.0.far, Reach::All).await,
+            Err(_) => within(far, Reach::All).await,
         }
     }
 

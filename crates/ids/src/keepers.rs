@@ -137,7 +137,7 @@ impl<F: Fn() -> Vec<Member> + Sync> Keepers<F> {
         };
         let call = call.under(self.identity);
         let Ok(Some(mut all)) = timeout(TRIP_TIMEOUT, self.ask_any(&call)).await else {
-            return;
+            return tracing::debug!("no keeper has answered for {} look-ups", questions.len());
         };
         all.seqnos.sort_unstable();
         let (mut rest, mut start) = (all.seqnos.as_slice(), 0);
@@ -184,6 +184,8 @@ impl<F: Fn() -> Vec<Member> + Sync> Keepers<F> {
             return Err(Refusal::catching_up("its release looks up no ids"));
         }
         // A limit below the trip's own ends a connection that has fallen silent.
-        Ok((connection.ask(call, TRIP_TIMEOUT / 2).await?, keeper))
+        let matches = connection.ask(call, TRIP_TIMEOUT / 2).await;
+        let note = |why: &Refusal| tracing::debug!("{} looked up no ids: {why}", keeper.name);
+        Ok((matches.inspect_err(note)?, keeper))
     }
 }

@@ -22,6 +22,7 @@ mod jobs;
 mod keepers;
 mod merge;
 mod part;
+mod race;
 mod run;
 mod scrub;
 mod search;
