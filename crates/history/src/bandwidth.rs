@@ -31,6 +31,10 @@ const PRECEDENCE: Duration = Duration::from_millis(200);
 /// Transfers that hang hold up no other for longer.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
+/// A bucket spends about as much on a short read as on one of this length, and a busy one looks like a
+/// queue. With shorter reads, the nodes of an import keep it busy and get their ids at the least rate.
+const SHORTEST_FETCH_FROM_A_BUCKET: u64 = 1 << 20;
+
 /// What a transfer is for.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Purpose {
@@ -116,6 +120,16 @@ struct Paced {
     lane: Arc<Lane>,
 }
 
+impl Paced {
+    fn read_length(&self) -> u64 {
+        let length = self.lane.window.lock().read_length();
+        match self.lane.purpose == Purpose::Fetch && self.source.is_object_store() {
+            true => length.max(SHORTEST_FETCH_FROM_A_BUCKET),
+            false => length,
+        }
+    }
+}
+
 impl FileSource for Paced {
     fn label(&self) -> String {
         self.source.label()
@@ -137,7 +151,7 @@ impl FileSource for Paced {
         };
         let mut whole = Vec::new();
         loop {
-            let length = self.lane.window.lock().read_length();
+            let length = self.read_length();
             if whole.is_empty() && range.end.saturating_sub(range.start) <= length {
                 return read(&range);
             }
@@ -173,6 +187,37 @@ mod tests {
     use kedge_store::{MemoryDisk, write_atomic};
 
     use super::*;
+
+    /// Notes the length of each read.
+    #[derive(Default)]
+    struct Bucket(Mutex<Vec<u64>>);
+
+    impl FileSource for Bucket {
+        fn label(&self) -> String {
+            "bucket".into()
+        }
+
+        fn list(&self, _: &str) -> io::Result<Vec<(String, u64)>> {
+            Ok(Vec::new())
+        }
+
+        fn read(&self, _: &str, range: Range<u64>) -> io::Result<Bytes> {
+            self.0.lock().push(range.end - range.start);
+            Ok(range.map(|_| 0).collect())
+        }
+
+        fn is_object_store(&self) -> bool {
+            true
+        }
+    }
+
+    #[test]
+    fn what_a_node_needs_of_a_bucket_is_read_a_mebibyte_at_a_time() {
+        let bucket = Arc::new(Bucket::default());
+        let paced = Bandwidth::default().spare(bucket.clone(), Purpose::Fetch);
+        assert_eq!(paced.read("file", 0..3 << 20).unwrap().len(), 3 << 20);
+        assert_eq!(*bucket.0.lock(), [1 << 20; 3]);
+    }
 
     #[test]
     fn a_read_in_parts_gives_what_one_read_gives() {
