@@ -157,6 +157,7 @@ impl Supply {
 
 /// The state at the start of an identity's first segment does not list that identity's keepers yet.
 fn is_keeper(node: &Member, anchor: &Anchor, restored: &Restored) -> bool {
-    let list = (restored.executor.state().directory()).keeper_list(&anchor.fingerprint());
+    let directory = restored.executor.committed().directory();
+    let list = directory.keeper_list(&anchor.fingerprint());
     list.is_some_and(|it| it.keys().contains(&node.key)) || anchor.keeper_urls().contains(&node.url)
 }

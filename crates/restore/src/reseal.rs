@@ -2,7 +2,7 @@
 //! through a sealer. That is the only way to a manifest for which no evidence has been recorded yet,
 //! or of which no good copy is left.
 
-use kedge_books::{Closing, Executor};
+use kedge_books::{Closing, Executor, HashedBlock, Signatures};
 use kedge_reader::{ProvenSegment, SegmentCopy};
 use kedge_store::{Cut, Entry, Head, Index, Manifest, Payload, Sealer};
 use kedge_trust::{Evidence, Seqno};
@@ -15,7 +15,7 @@ use crate::replayed::{Replayed, Stopped, prefer_another_copy, transactions};
 use crate::signed::derived_head;
 
 /// Even an empty block's hashes take kilobytes, and a swollen segment has millions.
-const HASHED_AHEAD: usize = 4096;
+pub(crate) const HASHED_AHEAD: usize = 4096;
 
 /// Takes `replayed` from a cut to the tail's start.
 pub(crate) fn reseal(
@@ -121,8 +121,13 @@ fn seal(
     Ok(cut.expect("a proved segment holds a transaction").evidence)
 }
 
-/// Takes the next entries as committed, and gives the cuts that they make. Hashes and signatures are
-/// most of the work and need no state, so they are done ahead on every core.
+/// Hashes and signatures are most of the work and need no state, so they are done ahead on every core.
+pub(crate) fn hash_ahead<'a>(entries: &[&'a Entry]) -> Vec<Option<(HashedBlock<'a>, Signatures)>> {
+    let hash = |entry: &&'a Entry| entry.block().map(|it| (it.hashed(), it.check_signatures()));
+    entries.par_iter().map(hash).collect()
+}
+
+/// Takes the next entries as committed, and gives the cuts that they make.
 pub(crate) fn commit_all<'a>(
     executor: &mut Executor,
     sealer: &mut Sealer,
@@ -130,10 +135,7 @@ pub(crate) fn commit_all<'a>(
     closing: Closing,
 ) -> Result<Vec<Cut>, Error> {
     let (entries, mut cuts) = (Vec::from_iter(entries), Vec::new());
-    let hashed = entries.chunks(HASHED_AHEAD).flat_map(|entries| {
-        let hash = |entry: &&'a Entry| entry.block().map(|it| (it.hashed(), it.check_signatures()));
-        entries.par_iter().map(hash).collect::<Vec<_>>()
-    });
+    let hashed = entries.chunks(HASHED_AHEAD).flat_map(hash_ahead);
     for (entry, hashed) in entries.iter().zip(hashed) {
         let replayed = hashed
             .map(|(hashed, signatures)| executor.replay_closing(hashed, (closing, signatures)))

@@ -113,7 +113,8 @@ pub fn restore_after(
 }
 
 impl Restored {
-    fn move_on(self, mut origin: StateOrigin, tail: &Tail) -> Result<Option<Self>, Error> {
+    fn move_on(mut self, mut origin: StateOrigin, tail: &Tail) -> Result<Option<Self>, Error> {
+        self.roll_back_to(0);
         let (ledger, cut) = (&origin.ledger, self.executor.tip());
         let is_behind = cut < ledger.top.seqno() && !origin.options.full_replay;
         let frontier = self.executor.state().frontier();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use kedge_books::Executor;
+use kedge_books::{Closing, Executor};
 use kedge_reader::Meter;
 use kedge_store::snapshot::SnapshotFile;
 use kedge_store::{Entry, FileSource, Sealer, SegmentFile, SegmentName, Tail};
@@ -15,12 +15,14 @@ use crate::pieces::FetchedFiles;
 use crate::progress::Phase;
 use crate::replayed::Replayed;
 use crate::report::{Path, Rejected, SnapshotUsed, Warning};
+use crate::reseal::{HASHED_AHEAD, hash_ahead};
 use crate::signed::{derived_head, verify_blocks};
 use crate::slices::Jump;
 use crate::timeline::Timeline;
 use crate::{Error, Finished, Loss, Options, Report, Sources, receipts, tail};
 
-/// The executor and the sealer both stand just before the tail's first entry.
+/// The executor and the sealer both stand just before the tail's first entry. The executor has nothing
+/// uncommitted, unless it has [run ahead](Self::run_ahead).
 pub struct Restored {
     pub executor: Executor,
     pub sealer: Sealer,
@@ -29,6 +31,8 @@ pub struct Restored {
     /// So far: its seqno and digest are those at the tail's start.
     pub report: Report,
     pub(crate) origin: StateOrigin,
+    /// The entries that the executor has run ahead.
+    ahead: Vec<Entry>,
 }
 
 /// What the state was made from.
@@ -171,6 +175,7 @@ impl StateOrigin {
             chain,
             report,
             origin: StateOrigin { snapshot, ..self },
+            ahead: Vec::new(),
         }
     }
 }
@@ -209,7 +214,7 @@ impl Restored {
     /// A check that a verified tail executes, which runs on a copy and leaves this state as it is.
     pub fn trial(&self) -> impl FnOnce(&Tail) -> Result<(), Error> + use<> {
         let (state, head) = (
-            self.executor.state().clone(),
+            self.sealer.state().clone(),
             self.sealer.open_part().head().clone(),
         );
         let (manifest, chain) = (self.sealer.manifest().cloned(), self.chain.clone());
@@ -221,14 +226,49 @@ impl Restored {
         }
     }
 
+    /// Executes the verified `tail` as far as it can, as a follower does, and commits nothing. So
+    /// [`Self::finish`] has less to do for any log that begins alike, and gives the same result.
+    pub fn run_ahead(&mut self, tail: &Tail) {
+        self.roll_back_to(0);
+        let entries = Vec::from_iter(tail.entries().take(HASHED_AHEAD));
+        for (entry, hashed) in entries.iter().zip(hash_ahead(&entries)) {
+            if let Some((hashed, signatures)) = hashed
+                && (self
+                    .executor
+                    .replay_closing(hashed, (Closing::Checked, signatures)))
+                .is_err()
+            {
+                break;
+            }
+            self.ahead.push(Entry::clone(entry));
+        }
+    }
+
+    /// Undoes all but so many of the entries that it has run ahead.
+    pub(crate) fn roll_back_to(&mut self, entries: usize) {
+        let blocks = self
+            .ahead
+            .drain(entries..)
+            .filter(|it| it.block().is_some());
+        blocks.for_each(|_| self.executor.rollback());
+    }
+
     /// Executes all of `tail` as committed and ends the epoch there, checking the evidence in it
     /// and the operator's receipts. Writes nothing.
-    pub fn finish(self, tail: &Tail) -> Result<Finished, Error> {
+    pub fn finish(mut self, tail: &Tail) -> Result<Finished, Error> {
+        let pairs = self.ahead.iter().zip(tail.entries());
+        self.roll_back_to(pairs.take_while(|(ahead, entry)| ahead == entry).count());
+        let commit = |entry: Entry| {
+            let committed = entry.block().map(|_| self.executor.commit());
+            (entry, committed)
+        };
+        let done = Vec::from_iter(self.ahead.into_iter().map(commit));
         let origin = self.origin;
         // Executing checks each block's root, so the last signature vouches for all of them.
         tail::check_last_signature(&origin.ledger.anchor, tail)?;
         let state = (self.executor, self.sealer, self.chain);
-        let mut finished = Finished::after(state, self.report, &[], tail.entries())?;
+        let rest = tail.entries().skip(done.len());
+        let mut finished = Finished::after(state, self.report, &done, rest)?;
         receipts::check(&origin.ledger, tail, &origin.options)?;
         let report = &mut finished.report;
         (report.bytes_read, report.reads) = (origin.meter.bytes(), origin.meter.reads());

@@ -17,6 +17,7 @@ mod receipts;
 mod retired_keys;
 mod round_trips;
 mod running;
+mod running_ahead;
 mod slices;
 mod succession;
 mod untidy;

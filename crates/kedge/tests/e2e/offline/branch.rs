@@ -51,7 +51,7 @@ impl Branch {
         branch
     }
 
-    fn restore(&self) -> Restored {
+    pub fn restore(&self) -> Restored {
         let sources = Sources::one(Arc::new(LocalDisk::new(self.data.path())));
         restore(&sources, &self.anchor, &self.tail, &Options::default()).unwrap()
     }

@@ -4,7 +4,8 @@
 //! That state depends only on the head of the history's first open segment, so it serves whichever
 //! end the recovery then chooses. A restore verifies the entries that it is given under the anchor,
 //! and proves the state at their head. The recovery takes it only for a verified log with an equal
-//! head, root included, and executes all of that log on it.
+//! head, root included, and executes all of that log on it. What was executed ahead is uncommitted, and
+//! is rolled back unless that log has the very same entries.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -189,11 +190,12 @@ impl Replica {
                 relay: others.relay,
                 ..work.choices.clone().into_options()
             };
-            let restored =
+            let mut restored =
                 restore_after(earlier, &Sources { sources }, &work.anchor, &log, &options)
                     .inspect_err(|why| {
                         tracing::info!("leaving the restore to the recovery: {why}")
                     });
+            restored.iter_mut().for_each(|it| it.run_ahead(&log));
             *work.restored.lock() = Some(restored.map_err(Refusal::from));
             work.ended.cancel();
         });
