@@ -116,3 +116,8 @@ The destroyed machines are emptied, and are the next run's clean ones. So only t
 
 In `Ids::search_far`, a keeper's answer that is 250 ms late starts a search of the archive beside it. Each such search holds one of 64 places until its read ends, even after the keeper has answered.
 A keeper's answer needs one of the same places whenever it names a transaction to read, and a look-up stops asking keepers after 500 ms. So one late moment can leave every look-up behind a busy archive, until the limit of 8 s.
+
+## Every row, three times
+
+**The question,** written before machines were borrowed a third time. Is the pause gone, and what are the times of the rows that have not been run: two regions lost with warm ids, the same with two keepers or the archive hung, and a tenth of the history?
+Fifteen such nodes still do not fit on one machine. The cluster is the same as before, but that the bucket's filer has 8 cores.
