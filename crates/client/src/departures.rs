@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 const FEW: u32 = 4;
-const GAP_FOR_EACH: Duration = Duration::from_micros(500);
+const GAP_FOR_EACH: Duration = Duration::from_millis(1);
 const LONGEST_GAP: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
@@ -66,11 +66,11 @@ mod tests {
         let (departures, now) = (Departures::default(), Instant::now());
         let gap = |now| departures.next(now).map_or(0, |at| (at - now).as_micros());
         let mut in_flight = Vec::new();
-        let gaps = [0, 3, 4, 10, 1000, 3].map(|count| {
+        let gaps = [0, 3, 4, 5, 1000, 3].map(|count| {
             in_flight.resize_with(count, || departures.depart(now));
             assert_eq!(gap(now + LONGEST_GAP), 0);
             gap(now)
         });
-        assert_eq!(gaps, [0, 0, 2000, 5000, 8000, 0]);
+        assert_eq!(gaps, [0, 0, 4000, 5000, 8000, 0]);
     }
 }
