@@ -1,14 +1,13 @@
 """Replicas that leave while only they have some of the history."""
 
-import os
 import subprocess
 
 import pytest
 
 from rigs.descriptions import apply, description, listed, strike, voters
-from rigs.gaps import hide_first_segment
+from rigs.gaps import hide_first_segment, slow_history
 from rigs.keys import change
-from rigs.operators import await_evidence, directory, settle
+from rigs.operators import directory, settle
 from rigs.service import (
     HUNG,
     LONG,
@@ -27,16 +26,6 @@ def begin(site, service, *words):
     command = subprocess.Popen([program(), *words], stdout=subprocess.DEVNULL)
     site.callback(lambda: (command.kill(), command.wait()))
     return command
-
-
-def slow_history(service):
-    """Gives replica1 a history that takes minutes to fetch, from it or from the keepers."""
-    for _ in range(60):
-        service.pay(250, os.urandom(500).hex())
-    service.pay(2500)
-    await_evidence(service, "replica1")
-    require(within(LONG, lambda: service.status("replica1").get("history_complete")), "history")
-    service.slow_down(rate=30_000)
 
 
 def with_history_on_one_replica(site, **settings):

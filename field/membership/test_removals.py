@@ -11,7 +11,7 @@ from itertools import count
 import pytest
 
 from rigs.disks import hang_disks, mend_disks, slow_disks, use_faulty_disks
-from rigs.gaps import await_history, hide_first_segment
+from rigs.gaps import await_history, slow_history
 from rigs.keys import ask_to_change
 from rigs.operators import APPROVALS, request_of
 from rigs.outages import WATCH, leader_first, lose, replicas, takes_payments
@@ -39,24 +39,23 @@ def first_segment(service, name):
 
 
 def test_the_only_replica_leaves_once_its_replacement_has_the_history(site):
-    service = site.service(names=THREE[:1], snapshot_every=250)
-    service.pay(2000)
-    # The newcomer cannot fetch this one for now, as if the link were slow.
-    put_back = hide_first_segment(service, "replica1")
+    service = site.service(names=THREE[:1], proxied=True)
+    slow_history(service)
     service.prepare("replica2")
     service.start("replica2")
     words = ("replica", "replace", "replica1", "replica2", "--dir", service.office)
+    words += ("--timeout", str(LONG))
     replacing = subprocess.Popen([program(), *words], stdout=subprocess.DEVNULL)
     site.callback(lambda: (replacing.kill(), replacing.wait()))
 
     require(within(LONG, lambda: "replica2" in service.status("replica2").get("voters", [])), "add")
     has_left = within(3, lambda: not service.is_running("replica1"))
     expect(not has_left, "replica1 to stay", "its exit")
-    put_back()
+    service.slow_down()
     assert replacing.wait(LONG) == 0
     assert within(LONG, lambda: not service.is_running("replica1"))
     assert sealed_ends(service.data("replica1")) <= sealed_ends(service.data("replica2"))
-    assert service.payments_from(1, LONG)[0] >= 2000
+    assert service.payments_from(1) == (service.paid, 200)
 
 
 def test_a_spare_replaces_the_only_replica(site):

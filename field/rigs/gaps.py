@@ -110,6 +110,16 @@ def await_history(service):
     require(service.opens(LONG) and within(LONG, are_complete), "no history")
 
 
+def slow_history(service):
+    """Gives replica1 a history that takes minutes to fetch, from it or from the keepers."""
+    for _ in range(60):
+        service.pay(250, os.urandom(500).hex())
+    service.pay(2500)
+    await_evidence(service, "replica1")
+    require(within(LONG, lambda: service.status("replica1").get("history_complete")), "history")
+    service.slow_down(rate=30_000)
+
+
 def hide_first_segment(service, holder):
     """The others lose it, and the `holder` cannot hand it over until the result is called."""
     await_history(service)
