@@ -71,7 +71,7 @@ def test_a_restart_does_not_begin_the_alarms_count_again(site, bucket, monkeypat
         (100, 1),
         (1, 2),
         pytest.param(
-            100, 3, marks=known_issue("uploads of segments take about 11 requests in a row")
+            100, 6, marks=known_issue("segments are stored one after another", always=False)
         ),
     ],
 )

@@ -8,7 +8,6 @@ from rigs.service import (
     THREE,
     expect,
     kedge,
-    known_issue,
     require,
     sealed_ends,
     within,
@@ -64,7 +63,6 @@ def test_the_place_on_which_the_service_has_reopened_is_the_archive_again(site):
     expect(drill.ok and drill.json["seqno"] >= service.seqno, f"seqno {service.seqno}", drill)
 
 
-@known_issue("a replica that missed the move, and keeps its seat, ends the note", always=False)
 def test_a_seated_survivor_that_missed_the_move_does_not_hide_it(site):
     old, new, clean = site.dir / "old", site.dir / "new", CLEAN[:2]
     service = site.service(names=[*THREE, *KEEPERS[:3]], archive=old)

@@ -160,12 +160,7 @@ def test_a_replica_that_missed_the_move_does_not_hide_it(site):
     expect(code(drill) == "archive_unread" and drill.names(moved), "the new place", drill)
 
 
-MISSED_THE_WAY_BACK = known_issue(
-    "a replica that missed the archive's move back withdraws its note"
-)
-
-
-@pytest.mark.parametrize("third", ["moved", pytest.param("store", marks=MISSED_THE_WAY_BACK)])
+@pytest.mark.parametrize("third", ["moved", "store"])
 def test_a_replica_that_missed_a_second_move_does_not_hide_it(site, third):
     service, first, second = archiving(site), site.dir / "store", site.dir / "second"
     move_archive(service, first, second)

@@ -24,9 +24,9 @@ Below that there is no proof, and this design is late sooner. A payment waits fo
 | 3 s | 12 s | 33 s |
 | 5 s | 19 s | 57 s |
 
-The alarm then says so. Uploads that overlap would close most of that gap. That has not been tried, so it is still a known issue.
+The alarm then says so. [Uploads that overlap](../decisions/uploads-in-rounds.md) later closed most of that gap.
 
-These ways were worked out on paper, for requests of 3 s and a segment every 5 s. None was built or measured.
+These ways were worked out on paper, for requests of 3 s and a segment every 5 s. Only the last was built.
 
 | way | the longest wait | why it is not enough |
 | --- | --- | --- |

@@ -86,7 +86,7 @@ That the order is in the ledger shows that its key was then the bank's. It adds 
 Who must sign is changes 38 and 39, subject 12 and the directory's section 8. The upgrade adds that section with nobody required. Orders of changes are section 9.
 [They were built otherwise than planned](operators-orders.md), and [the format's page](../../docs/formats/orders.md#changes) has their bytes.
 
-The archive's place is not in the ledger. The plan was a change with its URL, whose seqno the note in the old place would carry.
+The archive's place is not in the ledger. The plan was a change with its URL, whose seqno the note in the old place would carry. [The ledger's own seqno does as well](../bugs/a-survivor-voided-the-move.md).
 
 ## 5. The service's own leaves
 

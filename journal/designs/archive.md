@@ -23,7 +23,7 @@ until it verifies under the ledger's signed root, and a running service never wa
 | `ranges/`, the hashes that prove old segments across a lost one | every 10 s for each 1,000 segments |
 | `index/`, old parts of each node's index of accounts | under [a disk budget](#the-disk-budget) |
 
-One follower uploads, and reads each file back. Every 5 s it sees that the unsealed files are all still
+One follower uploads, [in rounds](../decisions/uploads-in-rounds.md), and reads each file back. Every 5 s it sees that the unsealed files are all still
 there, and uploads the entries again if one has gone or rotted. If the archive is 2 s late, the next steps in. Kedge
 never deletes from an archive, and no rule of the bucket may expire objects or move them to cold storage.
 
@@ -97,7 +97,7 @@ marker too, and change `archive` on each node, in `cluster.toml` and in `operato
 Once every node has moved, copy again the files that the new place lacks: under a disk budget, what was sealed meanwhile may be only in the old one.
 Keep that until `kedge audit --archive` passes on the new place with no segment missing.
 
-The nodes then keep a note, `kedge-archive-moved`, in the old place. A recovery that finds it names the new place, and offers no loss without
+The nodes then keep a note, `kedge-archive-moved`, in the old place. A replica that still has that place renews the note after a recovery, if a voter is elsewhere. A recovery that finds it names the new place, and offers no loss without
 `--without-archive`. A drill refuses that place, and an audit warns of it. A recovery through keepers reads no archive, and reopens on the place that its machines were given.
 If that leaves segments missing, the alarm names the new place. If a copy of the service left the note, delete it.
 If the nodes can no longer write there, delete the old place's marker yourself.

@@ -31,6 +31,7 @@ mod former;
 mod forwarding;
 mod inventory;
 mod lookout;
+mod pipeline;
 mod ranges;
 mod recognise;
 mod released;
@@ -158,7 +159,8 @@ impl Maintenance {
         }
         workers.push(Box::new(ranges::RangeCopier::new(self)));
         if let Some(archive) = &self.archive {
-            workers.push(Box::new(forwarding::Forwarder::new(self, archive)));
+            let guarded = recognise::GuardedArchive::new(self, archive);
+            workers.push(Box::new(forwarding::Forwarder::new(guarded)));
         }
         workers
     }

@@ -21,7 +21,7 @@ use bytes::Bytes;
 pub use credentials::Credentials;
 pub(crate) use failure::IN_COLD_STORAGE;
 pub use marker::{Conflict, Disowned, Dispute, Marker};
-pub use moved::Moved;
+pub use moved::{Move, Moved};
 pub use settings::S3Settings;
 pub use versions::{Changed, Version};
 

@@ -39,7 +39,8 @@ mod zeros;
 
 pub use ancestry::{Ancestry, block_ends};
 pub use archive::{
-    Archive, Changed, Conflict, Credentials, Disowned, Dispute, Marker, Moved, S3Settings, Version,
+    Archive, Changed, Conflict, Credentials, Disowned, Dispute, Marker, Move, Moved, S3Settings,
+    Version,
 };
 pub use cut::Cut;
 #[cfg(feature = "faults")]
@@ -59,7 +60,7 @@ pub use image::{Extent, Fetched, Image};
 pub use log::Log;
 pub use note::{
     HighWaterMark, LONGEST_NOTE, check_note, encode_note, read_doubled_note, read_note,
-    write_doubled_note, write_note,
+    read_note_and_more, write_doubled_note, write_note,
 };
 pub use ranges::{RANGES, Ranges};
 pub use sealer::Sealer;

@@ -31,6 +31,20 @@ pub fn read_note<T: DeserializeOwned>(source: &dyn FileSource, name: &str) -> Re
         .transpose()
 }
 
+/// Reads a note that is either a `T`, or a `T` and then a `U`.
+pub fn read_note_and_more<T: DeserializeOwned, U: DeserializeOwned>(
+    source: &dyn FileSource,
+    name: &str,
+) -> Result<Option<(T, Option<U>)>> {
+    let decode = |bytes: Bytes| {
+        let longer = frame::value(bytes.clone(), Kind::Note).map(|(it, more)| (it, Some(more)));
+        longer.or_else(|_| frame::value(bytes, Kind::Note).map(|it| (it, None)))
+    };
+    if_present(source.read(name, 0..LONGEST_NOTE).in_file(name))?
+        .map(|bytes| decode(bytes).in_file(name))
+        .transpose()
+}
+
 /// Durably replaces a note that nothing could rebuild. The file holds `body` twice.
 pub fn write_doubled_note(disk: &dyn Disk, name: &str, body: &[u8]) -> Result<()> {
     let mut copy = Vec::new();
@@ -80,13 +94,8 @@ impl HighWaterMark {
 
     /// With the seqno from which a backup was unbroken when it was made: 1 unless it says otherwise.
     pub fn read_with_start(source: &dyn FileSource) -> Result<Option<(Self, Seqno)>> {
-        let decode = |bytes: Bytes| {
-            let of_backup = frame::value(bytes.clone(), Kind::Note);
-            of_backup.or_else(|_| frame::value(bytes, Kind::Note).map(|mark| (mark, Seqno(1))))
-        };
-        if_present(source.read(Self::FILE, 0..LONGEST_NOTE).in_file(Self::FILE))?
-            .map(|bytes| decode(bytes).in_file(Self::FILE))
-            .transpose()
+        let note = read_note_and_more(source, Self::FILE)?;
+        Ok(note.map(|(mark, start)| (mark, start.unwrap_or(Seqno(1)))))
     }
 
     /// Records both ends of a backup in one file, so that no copy has one without the other.

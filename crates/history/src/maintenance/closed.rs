@@ -6,13 +6,19 @@
 //! Only a later block shows that one was committed. So the log's last payments go apart, as an
 //! unconfirmed end, which no reader takes for committed.
 
+use std::io;
+use std::sync::OnceLock;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kedge_books::Block;
-use kedge_store::{Entry, FileSource, Miss, Prefix, Tail, UNSEALED, Unsealed, UnsealedName};
+use kedge_reader::{ProvenSegment, Reader, prefetch};
+use kedge_store::{Entry, FileSource, Miss, Moved, Prefix, Tail, UNSEALED, Unsealed, UnsealedName};
 use kedge_trust::Seqno;
 
-use super::recognise::{GuardedArchive, cause};
+use super::archive::WINDOW;
+use super::backlog::with_evidence;
+use super::recognise::{GuardedArchive, both, cause};
 use super::state::Recognition;
 use super::{Maintenance, Settings, runs};
 use crate::{Error, History, Seqnos};
@@ -89,14 +95,21 @@ impl ClosedUpload {
     pub fn step(&mut self) -> ClosedStatus {
         let mut is_done = false;
         if self.archive.look(&self.history, Duration::ZERO) == Recognition::Recognised {
-            let uploaded = match self.is_superseded() {
-                Ok(true) => {
+            let epoch = self.history.open().head().epoch;
+            let moved = || self.archive.move_before(epoch, Moved::read);
+            let uploaded = match both(|| self.is_superseded(), moved) {
+                Ok((true, _)) => {
                     return ClosedStatus {
                         is_done: true,
                         ..ClosedStatus::default()
                     };
                 }
-                Ok(false) => self.upload(),
+                // Its runs would end the note, and it cannot ask where the others upload.
+                Ok((false, Some(Moved { to, .. }))) => {
+                    let why = format!("it has moved to {to:?}; if not, delete this note");
+                    Err(self.archive.failed(Moved::FILE, io::Error::other(why)))
+                }
+                Ok((false, None)) => self.upload(),
                 Err(error) => Err(error),
             };
             self.archive.state().archive().upload_failure = uploaded.as_ref().err().map(cause);
@@ -165,7 +178,8 @@ impl ClosedUpload {
         while let Some(run) = self.runs.first() {
             let (name, bytes) = (run.name(), run.encode());
             if self.archive.read(&name, bytes.len())?.as_ref() != Some(&bytes) {
-                runs::make_way(&self.archive, &name, &bytes)?;
+                let make_way = || runs::make_way(&self.archive, &name, &bytes);
+                both(|| self.archive.confirm(), make_way)?;
                 self.archive.put_confirmed(&name, bytes)?;
             }
             if let Some(last) = run.entries.last().and_then(Entry::block) {
@@ -179,5 +193,47 @@ impl ClosedUpload {
             self.unconfirmed = None;
         }
         Ok(lacking.is_empty())
+    }
+}
+
+impl GuardedArchive {
+    /// Verifies the archive's copies of `segments`, given newest first, and uploads what it lacks.
+    /// They appear there in order, so that it has no gap. All other requests run at once.
+    fn see_to(
+        &self,
+        history: &History,
+        reader: &Reader,
+        mut segments: Vec<ProvenSegment>,
+    ) -> Result<(), Error> {
+        segments.reverse();
+        let segments = with_evidence(history, reader, segments, []);
+        let may_follow = Vec::from_iter(segments.iter().map(|_| OnceLock::new()));
+        let is_turn = |place: usize| may_follow[..place].iter().all(|it| *it.wait());
+        let see_to = |place: usize| {
+            let put = |name: &str, bytes: Bytes| {
+                self.confirm()?;
+                if !is_turn(place) {
+                    return Err(self.failed(name, io::Error::other("an earlier upload failed")));
+                }
+                self.store(name, &bytes)?;
+                let _ = may_follow[place].set(true);
+                both(|| self.read_back(name, &bytes), || self.confirm()).map(drop)
+            };
+            let found = self.examine(history, &segments[place])?;
+            match self.mend(history, reader, &segments[place], found, put) {
+                Err(error @ Error::Storage { .. }) => Err(error),
+                // An old segment with no good copy must not keep new payments out of the archive.
+                _ => Ok(()),
+            }
+        };
+        let work = |place: &usize| {
+            let done = see_to(*place);
+            let _ = may_follow[*place].set(done.is_ok());
+            done
+        };
+        let (places, weight) = (Vec::from_iter(0..segments.len()), |place: &usize| {
+            segments[*place].segment.length()
+        });
+        prefetch(&places, WINDOW, weight, work, |results| results.collect())
     }
 }

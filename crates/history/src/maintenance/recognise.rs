@@ -294,49 +294,60 @@ impl GuardedArchive {
         found: Found,
         put: impl FnOnce(&str, Bytes) -> Result<(), Error>,
     ) -> Result<bool, Error> {
-        let (seqnos, name) = (wanted.seqnos(), wanted.segment.name());
+        let name = wanted.segment.name();
         // Uploading a cold copy again would only fight the rule that moved it.
         let was_good = matches!(found, Found::Good(_) | Found::Cold);
         if !was_good {
-            let (is_repair, sources) = {
-                let mut state = self.state();
-                let own = &mut state.inventory.archive;
-                let was_there = own.archived.contains(*seqnos.end());
-                own.archived.remove(seqnos.clone());
-                own.leaned_on.remove(seqnos.clone());
-                let peers = state.holders(*seqnos.end(), 0);
-                let disk: Arc<dyn FileSource> = history.disk().clone();
-                let is_repair = was_there || matches!(found, Found::Damaged);
-                (is_repair, [disk].into_iter().chain(peers).collect())
-            };
-            if !self.may_write() {
-                let (seqno, places) = (name.first(), self.archive.label());
-                return Err(Error::NotHeld { seqno, places });
-            }
-            let bytes = fetch(history, wanted, sources)
-                .inspect_err(|_| self.state().archive().lost.insert(seqnos.clone()))?;
+            let (bytes, was_there) = self.replacement(history, wanted)?;
             if history.chain().is_drill() {
                 let why = io::Error::other("it is missing or damaged, and a drill repairs nothing");
                 return Err(self.failed(&name.to_string(), why));
             }
             put(&name.to_string(), bytes)?;
             reader.forget(name);
-            if is_repair {
+            if was_there || matches!(found, Found::Damaged) {
                 tracing::info!(%name, "repaired a segment in the archive");
                 self.state().repaired += 1;
             }
         }
-        let mut state = self.state();
+        self.note_held(wanted, matches!(found, Found::Cold));
+        Ok(was_good)
+    }
+
+    /// Counts the archive's copy no more, and fetches a good one. Also gives whether it had counted.
+    pub fn replacement(&self, history: &History, wanted: &Wanted) -> Result<(Bytes, bool), Error> {
+        let seqnos = wanted.seqnos();
+        let (was_there, sources) = {
+            let mut state = self.state();
+            let own = &mut state.inventory.archive;
+            let was_there = own.archived.contains(*seqnos.end());
+            own.archived.remove(seqnos.clone());
+            own.leaned_on.remove(seqnos.clone());
+            let peers = state.holders(*seqnos.end(), 0);
+            let disk: Arc<dyn FileSource> = history.disk().clone();
+            (was_there, [disk].into_iter().chain(peers).collect())
+        };
+        if !self.may_write() {
+            let (seqno, places) = (*seqnos.start(), self.archive.label());
+            return Err(Error::NotHeld { seqno, places });
+        }
+        let bytes = fetch(history, wanted, sources)
+            .inspect_err(|_| self.state().archive().lost.insert(seqnos))?;
+        Ok((bytes, was_there))
+    }
+
+    /// Counts the archive's copy, which was just read and found good, unless it `is_cold`.
+    pub fn note_held(&self, wanted: &Wanted, is_cold: bool) {
+        let (seqnos, mut state) = (wanted.seqnos(), self.state());
         let archive = state.archive();
         archive.lost.remove(seqnos.clone());
-        if let Found::Cold = found {
+        if is_cold {
             archive.cold.insert(seqnos.clone());
             state.inventory.archive.leaned_on.remove(seqnos.clone());
         } else if archive.cold.meets(seqnos.clone()) {
             archive.work.doubted |= &std::mem::take(&mut archive.cold);
         }
         state.inventory.archive.archived.insert(seqnos);
-        Ok(was_good)
     }
 
     pub fn failed(&self, name: &str, error: io::Error) -> Error {
@@ -357,6 +368,10 @@ enum Witnesses {
 }
 
 impl State {
+    pub fn has_heard_a_majority(&self) -> bool {
+        self.witnesses() != Witnesses::Unheard
+    }
+
     /// A peer that may have missed the archive says that it is not working at it.
     fn witnesses(&self) -> Witnesses {
         let voters = self.members().filter(|peer| peer.votes);

@@ -4,6 +4,7 @@
 //! builds on it, and all is said to be archived; every disk is lost; and the archive ends at the hole.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use kedge_store::{
     FileSource, InFile, Index, OpenPart, Prefix, SET_ASIDE, UNSEALED, Unsealed, UnsealedName,
 };
 use kedge_trust::Hash;
+use parking_lot::Mutex;
 
 use super::recognise::{GuardedArchive, both};
 use crate::Error;
@@ -23,7 +25,7 @@ const NAMES_LISTED: usize = 16;
 
 /// Starts runs as in a binary counter: run `n` starts where run `n - lowbit(n)` ended. After `n`
 /// runs about log₂ `n` of them cover the segment, and no entry was sent more often.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Runs {
     count: u64,
     /// The peers' runs, on which this replica's first builds.
@@ -38,73 +40,85 @@ struct CheckedRun {
     name: String,
     indexes: Range<u64>,
     length: u64,
-    read_at: Duration,
+    /// Shared by the clones, as the uploads that are under way each hold one.
+    read_at: Arc<Mutex<Duration>>,
 }
 
 impl Runs {
-    /// Uploads the entries before `end`, on top of a peer's runs if those do reach `theirs`. Gives
-    /// the new run's name, unless one before it has gone meanwhile.
-    pub fn extend(
-        &mut self,
+    /// These runs with one more, of the entries before `end`, and that one's bytes, for which it makes
+    /// way. It goes on top of a peer's runs if those do reach `theirs`.
+    pub fn extended(
+        mut self,
         archive: &GuardedArchive,
         open: &OpenPart,
         (theirs, end): (Option<Index>, Index),
         now: Duration,
-    ) -> Result<Option<String>, Error> {
+    ) -> Result<(Self, Bytes), Error> {
         let start = Index::after(open.head().previous).0;
         // An empty run only shows how far the sealed segments reach, and nothing builds on it.
         if end.0 == start || self.own.last().is_some_and(|run| run.indexes.is_empty()) {
-            *self = Self::default();
+            self = Self::default();
         }
-        let kept = self.own.len() - self.count.trailing_ones() as usize;
-        let base = match theirs {
-            _ if kept > 0 => None,
-            Some(theirs) if theirs <= end => Some(cover(archive, open, start..theirs.0, now)?),
-            _ => Some(Vec::new()),
+        self.own
+            .truncate(self.own.len() - self.count.trailing_ones() as usize);
+        self.base = match theirs {
+            _ if !self.own.is_empty() => self.base,
+            Some(theirs) if theirs <= end => cover(archive, open, start..theirs.0, now)?,
+            _ => Vec::new(),
         };
-        let before = base.as_deref().unwrap_or(&self.own[..kept]).last();
+        let before = self.own.last().or(self.base.last());
         let (run, bytes) =
             CheckedRun::of(open, before.map_or(start, |it| it.indexes.end)..end.0, now);
-        let name = run.name.clone();
-        make_way(archive, &name, &bytes)?;
-        archive.store(&name, &bytes)?;
-        let mut next = Self {
-            count: self.count + 1,
-            base: base.unwrap_or_else(|| self.base.clone()),
-            own: self.own[..kept].to_vec(),
-        };
-        let is_kept = || both(|| archive.confirm(), || archive.read_back(&name, &bytes)).map(drop);
-        let are_whole = next.are_whole(archive, open, now, is_kept)?;
-        next.own.push(run);
-        *self = next;
-        Ok(are_whole.then_some(name))
+        make_way(archive, &run.name, &bytes)?;
+        self.own.push(run);
+        self.count += 1;
+        Ok((self, bytes))
     }
 
-    /// Whether the archive still has every run. All are asked for at once, and `meanwhile` runs.
+    /// The name of the run that [`Self::extended`] added.
+    pub fn newest(&self) -> &str {
+        &self.own.last().expect("one was added").name
+    }
+
+    /// Reads that run back as `bytes`, and says whether those before it are all still there.
+    pub fn is_newest_kept(
+        &self,
+        archive: &GuardedArchive,
+        (open, bytes): (&OpenPart, &Bytes),
+        now: Duration,
+    ) -> Result<bool, Error> {
+        let before = || self.base.iter().chain(&self.own[..self.own.len() - 1]);
+        let read_back = || archive.read_back(self.newest(), bytes);
+        Ok(both(read_back, || are_there(before(), archive, open, now))?.1)
+    }
+
     pub fn are_whole(
-        &mut self,
+        &self,
         archive: &GuardedArchive,
         open: &OpenPart,
         now: Duration,
-        meanwhile: impl Fn() -> Result<(), Error> + Sync,
     ) -> Result<bool, Error> {
-        let check = |run: &&CheckedRun| {
-            let rest = Duration::from_secs(1 + run.length / REREAD_BYTES_A_SECOND);
-            match now < run.read_at + rest {
-                true => Ok(run.is_there(archive)?.then(|| CheckedRun::clone(run))),
-                false => CheckedRun::read(archive, open, run.indexes.clone(), now),
-            }
-        };
-        let runs = Vec::from_iter(self.base.iter().chain(&self.own));
-        let check_all = || read_all(&runs, check).into_iter().collect();
-        let ((), checked): ((), Option<Vec<_>>) = both(meanwhile, check_all)?;
-        let Some(mut checked) = checked else {
-            return Ok(false);
-        };
-        self.own = checked.split_off(self.base.len());
-        self.base = checked;
-        Ok(true)
+        are_there(self.base.iter().chain(&self.own), archive, open, now)
     }
+}
+
+/// Whether the archive still has every one of `runs`. All are asked for at once.
+fn are_there<'a>(
+    runs: impl Iterator<Item = &'a CheckedRun>,
+    archive: &GuardedArchive,
+    open: &OpenPart,
+    now: Duration,
+) -> Result<bool, Error> {
+    let check = |run: &&CheckedRun| {
+        let rest = Duration::from_secs(1 + run.length / REREAD_BYTES_A_SECOND);
+        if now < *run.read_at.lock() + rest {
+            return run.is_there(archive);
+        }
+        let read = CheckedRun::read(archive, open, run.indexes.clone(), now)?;
+        Ok(read.inspect(|_| *run.read_at.lock() = now).is_some())
+    };
+    let answers = read_all(&Vec::from_iter(runs), check).into_iter();
+    Ok(!answers.collect::<Result<Vec<_>, _>>()?.contains(&false))
 }
 
 impl CheckedRun {
@@ -121,7 +135,7 @@ impl CheckedRun {
             name: run.name(),
             indexes,
             length: bytes.len() as u64,
-            read_at: now,
+            read_at: Arc::new(Mutex::new(now)),
         };
         (run, bytes)
     }
@@ -146,19 +160,18 @@ impl CheckedRun {
     }
 }
 
-/// Confirms the archive, and copies a sound run that `bytes` are about to replace to its `set-aside/`.
+/// Copies a sound run that `bytes` are about to replace to its `set-aside/`.
 ///
 /// Every disk is rolled back, and the archive alone has the last payments. The service pays on under
 /// the same identity, and its runs get the same names.
 pub(super) fn make_way(archive: &GuardedArchive, name: &str, bytes: &Bytes) -> Result<(), Error> {
     let parsed = UnsealedName::parse(name).expect("it is a run's own name");
-    let read = || match Unsealed::read(&*archive.archive, &parsed) {
-        Ok(held) => Ok(Some(held.encode())),
-        Err(kedge_store::Error::Damaged { .. }) => Ok(None),
-        Err(error) if error.is_not_found() || error.is_cold() => Ok(None),
-        Err(error) => Err(Error::storage(&*archive.archive, error)),
+    let held = match Unsealed::read(&*archive.archive, &parsed) {
+        Ok(held) => Some(held.encode()),
+        Err(kedge_store::Error::Damaged { .. }) => None,
+        Err(error) if error.is_not_found() || error.is_cold() => None,
+        Err(error) => return Err(Error::storage(&*archive.archive, error)),
     };
-    let ((), held) = both(|| archive.confirm(), read)?;
     let Some(held) = held.filter(|held| held != bytes) else {
         return Ok(());
     };

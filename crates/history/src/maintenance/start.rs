@@ -28,7 +28,7 @@ impl Maintenance {
         if !history.chain().is_drill() {
             let former = former::former_archive(&**history.disk());
             if let Some(archive) = history.archive() {
-                self.note_move(former.clone(), &archive.label());
+                self.note_move(history, former.clone(), &archive.label());
             }
             self.state.lock().former_archive = former;
             if is_newcomer && history.archive().is_some() {

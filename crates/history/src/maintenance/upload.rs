@@ -4,27 +4,24 @@
 //! recovery the archive gets the parent's end, then the opening. One replica does it all; each of
 //! the others steps in, in turn, once the archive has not moved for a while.
 
-use std::io;
-use std::sync::OnceLock;
 use std::time::Duration;
 
-use bytes::Bytes;
-use kedge_reader::{ProvenSegment, Reader, prefetch, read_all};
-use kedge_store::{Index, UNSEALED};
+use kedge_store::Index;
 
-use super::archive::WINDOW;
 use super::arrears::PROMISED;
 use super::backlog::with_evidence;
-use super::inventory::{Known, Reach, Upload};
+use super::inventory::Reach;
 use super::lookout::{LOOK_INTERVAL, RETRY_INTERVAL};
-use super::recognise::{GuardedArchive, both, cause};
-use super::runs::Runs;
-use super::state::{Recognition, State};
+use super::pipeline::{End, Pipeline, Round};
+use super::recognise::{GuardedArchive, cause};
+use super::state::Recognition;
 use super::{Pace, Worker};
 use crate::{Error, History};
 
 /// How long committed entries wait for their segment to seal. At full load none wait that long.
 const UNSEALED_WAIT: Duration = Duration::from_secs(8);
+/// On a slow archive they wait less, which leaves them the time of so many rounds: twice their own.
+const ROUNDS_ALLOWED: u32 = 6;
 /// Each replica waits this much longer than the one before, which is time to hear of its upload.
 const TURN: Duration = Duration::from_secs(2);
 /// Older segments that the archive lacks are left to the other worker, so that the newest are prompt.
@@ -34,14 +31,17 @@ pub(super) struct Uploader {
     archive: GuardedArchive,
     next_look: Duration,
     retry_at: Duration,
-    /// When the last step began, if it uploaded only entries; and how long the last such step took.
-    uploaded_at: Option<Duration>,
+    /// When the last step began, if it made requests and moved no segment; and how long the last
+    /// such step took.
+    asked_at: Option<Duration>,
     took: Duration,
     /// The end of the log when the archive was first seen to be short of it, and when that was.
     waiting: Option<(Reach, Duration)>,
     /// How far the archive reaches, how much it holds, and since when, while it lacks a segment.
     stalled: Option<((Option<Reach>, u64), Duration)>,
-    runs: Runs,
+    pipeline: Pipeline,
+    /// That of the marker under which the last round began.
+    generation: Option<u64>,
 }
 
 impl Worker for Uploader {
@@ -49,22 +49,25 @@ impl Worker for Uploader {
         if !self.archive.may_write() || !self.archive.state().has_started {
             return Pace::Idle;
         }
-        if let Some(began) = self.uploaded_at.take() {
+        if let Some(began) = self.asked_at.take() {
             self.took = now.saturating_sub(began);
         }
-        let Some(with_entries) = self.due(history, now).filter(|_| now >= self.retry_at) else {
-            if now >= self.next_look {
-                self.next_look = now + LOOK_INTERVAL;
-                self.watch_runs(history, now);
-            }
-            return Pace::Idle;
-        };
-        let failure = self.upload(history, with_entries, now).err();
-        self.uploaded_at = self.stalled.is_none().then_some(now);
-        if failure.is_some() {
-            self.retry_at = now + RETRY_INTERVAL;
+        self.drop_what_is_void();
+        let due = self.due(history, now);
+        let due = due.filter(|_| now >= self.retry_at && self.pipeline.has_room());
+        if due.is_none() && self.pipeline.reach().is_none() {
+            return self.watch_runs(history, now);
         }
-        self.archive.state().archive().upload_failure = failure.as_ref().map(cause);
+        let taken = due.map_or(Ok(()), |with_entries| self.take_on(history, with_entries));
+        match taken.and_then(|()| self.pipeline.round(&self.archive, history, now)) {
+            Ok(Round::Held) => return Pace::Idle,
+            Ok(Round::Light) => self.asked_at = Some(now),
+            Ok(Round::Heavy) => {}
+            Err(failure) => {
+                self.retry_at = now + RETRY_INTERVAL;
+                self.archive.state().archive().upload_failure = Some(cause(&failure));
+            }
+        }
         Pace::Hurry
     }
 
@@ -79,23 +82,35 @@ impl Uploader {
             archive,
             next_look: Duration::ZERO,
             retry_at: Duration::ZERO,
-            uploaded_at: None,
+            asked_at: None,
             took: Duration::ZERO,
             waiting: None,
             stalled: None,
-            runs: Runs::default(),
+            pipeline: Pipeline::default(),
+            generation: None,
+        }
+    }
+
+    /// What was checked or stored under another marker says nothing of the place as it is now.
+    fn drop_what_is_void(&mut self) {
+        let mut state = self.archive.state();
+        let generation = state.inventory.archive.generation();
+        let before = std::mem::replace(&mut self.generation, generation);
+        if before != generation || matches!(state.archive().recognition, Recognition::Refused(_)) {
+            self.pipeline.clear();
         }
     }
 
     /// Whether it is this replica's turn to upload, and if so whether unsealed entries are due too.
     fn due(&mut self, history: &History, now: Duration) -> Option<bool> {
         let (open, mut state) = (history.open(), self.archive.state());
-        let (end, reach) = (reach_of(history, true), state.reach());
+        let (end, under_way) = (reach_of(history, true), self.pipeline.reach());
+        let reach = state.reach().max(under_way);
         // Until its opening has committed, an identity may yet turn out to be a dangling branch.
         let has_opened = open.head().previous.is_some() || !open.is_empty();
         if !has_opened || reach >= Some(end) {
             (self.waiting, self.stalled) = (None, None);
-            state.archive().upload_failure = None;
+            (state.archive().upload_failure).take_if(|_| under_way.is_none());
             return None;
         }
         let waiting = self.waiting.filter(|(first, _)| Some(*first) > reach);
@@ -112,7 +127,7 @@ impl Uploader {
         // Otherwise replicas that restart every few seconds would never upload.
         let wait = match reached < state.inherited.end().min(end.seqno) {
             true => Duration::ZERO,
-            false => UNSEALED_WAIT.min(PROMISED.saturating_sub(2 * self.took)),
+            false => UNSEALED_WAIT.min(PROMISED.saturating_sub(ROUNDS_ALLOWED * self.took)),
         };
         let waited = (now - waiting_since).max(state.archive().arrears.longest_after(reached));
         let has_waited = waited >= wait + turn;
@@ -124,15 +139,19 @@ impl Uploader {
 
     /// Takes back this replica's word of how far the archive reaches, if a run has gone or rotted.
     /// The entries are then due again.
-    fn watch_runs(&mut self, history: &History, now: Duration) {
+    fn watch_runs(&mut self, history: &History, now: Duration) -> Pace {
+        if now < self.next_look {
+            return Pace::Idle;
+        }
+        self.next_look = now + LOOK_INTERVAL;
         let (own, open) = (self.archive.state().archive().reach, history.open());
         if own.is_none_or(|own| own.sealed != open.head().start.seqno())
             || self.archive.state().archive().recognition != Recognition::Recognised
         {
-            return;
+            return Pace::Idle;
         }
-        match self.runs.are_whole(&self.archive, open, now, || Ok(())) {
-            Ok(true) => {}
+        match self.pipeline.runs.are_whole(&self.archive, open, now) {
+            Ok(true) => self.asked_at = Some(now),
             // It is the whole archive that is away.
             Ok(false) if self.archive.confirm().is_err() => {}
             Ok(false) => {
@@ -146,116 +165,34 @@ impl Uploader {
                 archive.archive().recognition = Recognition::Failing(cause(&error));
             }
         }
+        Pace::Hurry
     }
 
-    fn upload(
-        &mut self,
-        history: &History,
-        with_entries: bool,
-        now: Duration,
-    ) -> Result<(), Error> {
-        let newest = self.upload_segments(history)?;
-        let (open, reach) = (history.open(), reach_of(history, with_entries));
-        let own = self.archive.state().archive().reach;
-        if own.is_none_or(|own| own.sealed != reach.sealed) {
-            self.runs = Runs::default();
-        }
-        // After a disaster every survivor takes its turn, each with a few entries more than the last.
-        let theirs = (self.archive.state().reach()).filter(|theirs| {
-            Some(*theirs) > own && (theirs.epoch, theirs.sealed) == (reach.epoch, reach.sealed)
-        });
-        let theirs = theirs.map(|theirs| theirs.next);
-        let extended = (self.runs).extend(&self.archive, open, (theirs, reach.next), now)?;
-        let Some(run) = extended else {
-            self.archive.state().archive().reach = None;
-            let why = io::Error::other("it has lost runs that it was given");
-            return Err(self.archive.failed(UNSEALED, why));
-        };
-        let upload = Upload {
-            reach,
-            run,
-            segment: newest.map(|segment| segment.name().to_string()),
-        };
-        note(&mut self.archive.state(), upload);
-        // If this fails, the disk's worker tries again.
-        let _ = self.archive.maintenance.save();
-        Ok(())
-    }
-
-    /// Sees to the newest segments, back to one that the archive has. Gives the very newest.
-    fn upload_segments(&self, history: &History) -> Result<Option<ProvenSegment>, Error> {
+    /// Gives the pipeline the log's end, and the newest segments back to one that is seen to.
+    fn take_on(&mut self, history: &History, with_entries: bool) -> Result<(), Error> {
         let (reader, mut tree) = (history.reader(), history.sealed_top());
         let (mut newest, mut lacking) = (None, Vec::new());
+        let under_way = self.pipeline.reach().map(|reach| reach.sealed);
         while tree.seqno().0 > 0 && lacking.len() < MOST_SEGMENTS {
             let segment = match reader.last_segment(&tree) {
                 Err(_) if newest.is_some() => break,
                 segment => segment?,
             };
-            newest.get_or_insert_with(|| segment.clone());
-            if self
-                .archive
-                .state()
-                .inventory
-                .archive
-                .archived
-                .contains(segment.last())
-            {
+            newest.get_or_insert_with(|| segment.name().to_string());
+            let (last, state) = (segment.last(), self.archive.state());
+            if Some(last) <= under_way || state.inventory.archive.archived.contains(last) {
                 break;
             }
             tree = segment.start().clone();
-            lacking.push(segment);
+            lacking.insert(0, segment);
         }
-        let are_there = read_all(&lacking, |it| self.archive.has(&it.name().to_string()));
-        for (place, is_there) in are_there.into_iter().enumerate() {
-            if is_there? {
-                lacking.truncate(place + 1);
-                break;
-            }
-        }
-        self.archive.see_to(history, &reader, lacking)?;
-        Ok(newest)
-    }
-}
-
-impl GuardedArchive {
-    /// Verifies the archive's copies of `segments`, given newest first, and uploads what it lacks.
-    /// They appear there in order, so that it has no gap. All other requests run at once.
-    pub fn see_to(
-        &self,
-        history: &History,
-        reader: &Reader,
-        mut segments: Vec<ProvenSegment>,
-    ) -> Result<(), Error> {
-        segments.reverse();
-        let segments = with_evidence(history, reader, segments, []);
-        let may_follow = Vec::from_iter(segments.iter().map(|_| OnceLock::new()));
-        let is_turn = |place: usize| may_follow[..place].iter().all(|it| *it.wait());
-        let see_to = |place: usize| {
-            let put = |name: &str, bytes: Bytes| {
-                self.confirm()?;
-                if !is_turn(place) {
-                    return Err(self.failed(name, io::Error::other("an earlier upload failed")));
-                }
-                self.store(name, &bytes)?;
-                let _ = may_follow[place].set(true);
-                both(|| self.read_back(name, &bytes), || self.confirm()).map(drop)
-            };
-            let found = self.examine(history, &segments[place])?;
-            match self.mend(history, reader, &segments[place], found, put) {
-                Err(error @ Error::Storage { .. }) => Err(error),
-                // An old segment with no good copy must not keep new payments out of the archive.
-                _ => Ok(()),
-            }
+        let end = End {
+            reach: reach_of(history, with_entries),
+            open: history.open().clone(),
+            segment: newest,
         };
-        let work = |place: &usize| {
-            let done = see_to(*place);
-            let _ = may_follow[*place].set(done.is_ok());
-            done
-        };
-        let (places, weight) = (Vec::from_iter(0..segments.len()), |place: &usize| {
-            segments[*place].segment.length()
-        });
-        prefetch(&places, WINDOW, weight, work, |results| results.collect())
+        (self.pipeline).push(with_evidence(history, &reader, lacking, []), end);
+        Ok(())
     }
 }
 
@@ -271,13 +208,5 @@ fn reach_of(history: &History, with_entries: bool) -> Reach {
         sealed: head.start.seqno(),
         next: Index::after(last),
         seqno,
-    }
-}
-
-fn note(state: &mut State, upload: Upload) {
-    state.archive().reach = Some(upload.reach);
-    if let Some(generation) = state.inventory.archive.generation() {
-        let newest = Some(upload);
-        state.learn(Known { generation, newest });
     }
 }

@@ -79,6 +79,8 @@ pub struct Ledger {
     pub open: OpenPart,
     /// The same, before the last round of payments.
     pub earlier: OpenPart,
+    /// The same, before each round.
+    pub growth: Vec<OpenPart>,
     pub chain: Chain,
 }
 
@@ -243,7 +245,7 @@ impl Ledger {
         };
         writer.execute(0, Request::accounts((0..6).map(account).collect()).unwrap());
         let mut chain = Chain::genesis(&anchor(0));
-        let mut earlier = writer.sealer.open_part().clone();
+        let mut growth = Vec::new();
         for (epoch, rounds) in [(0, 0..200), (1, 200..203), (2, 203..505)] {
             if epoch > 0 {
                 let opening = writer.succeed(epoch);
@@ -251,9 +253,10 @@ impl Ledger {
                     .extend(&anchor(epoch), opening.head.link.clone().unwrap())
                     .unwrap();
                 writer.open(opening);
+                growth.clear();
             }
             for round in rounds {
-                earlier = writer.sealer.open_part().clone();
+                growth.push(writer.sealer.open_part().clone());
                 match seed {
                     7.. => writer.execute(epoch, signed(payments(round, seed))),
                     _ => writer.execute(epoch, payments(round, seed)),
@@ -307,7 +310,8 @@ impl Ledger {
                 .map(|cut| (cut.name().to_string(), cut.bytes()))
                 .collect(),
             open: writer.sealer.open_part().clone(),
-            earlier,
+            earlier: growth.last().unwrap().clone(),
+            growth,
             leaves: writer.leaves,
             chain,
         }
@@ -385,6 +389,7 @@ pub struct Probe {
     read: AtomicU64,
     /// How many segments' files have been begun.
     pub created: AtomicU64,
+    pub marker_reads: AtomicU64,
     /// Reads of over 8 MiB, which take a while: how many are under way, and the most that were.
     large_reads: AtomicU64,
     pub most_large_reads: AtomicU64,
@@ -397,9 +402,15 @@ impl Probe {
             down: AtomicBool::new(false),
             read: AtomicU64::new(0),
             created: AtomicU64::new(0),
+            marker_reads: AtomicU64::new(0),
             large_reads: AtomicU64::new(0),
             most_large_reads: AtomicU64::new(0),
         }
+    }
+
+    /// An empty one, under another label than all others.
+    pub fn elsewhere() -> Arc<Self> {
+        Arc::new(Self::on(MemoryDisk::new(1)))
     }
 
     pub fn copy(&self) -> Arc<Self> {
@@ -434,6 +445,8 @@ impl FileSource for Probe {
     }
 
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let is_marker = name == kedge_store::Marker::FILE;
+        (self.marker_reads).fetch_add(is_marker.into(), Ordering::Relaxed);
         let bytes = self.up()?.read(name, range)?;
         self.read.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         if bytes.len() > 8 << 20 {

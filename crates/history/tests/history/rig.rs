@@ -114,6 +114,11 @@ impl Rig {
         self.now += TICK;
     }
 
+    /// A step of the uploader alone, which leaves the clock as it is.
+    pub fn step_the_uploader(&mut self) -> Pace {
+        self.workers[2].step(&self.history, self.now)
+    }
+
     pub fn run_for(&mut self, span: Duration) -> MaintenanceStatus {
         run_together(std::slice::from_mut(self), span);
         self.status()
