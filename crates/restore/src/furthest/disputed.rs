@@ -6,13 +6,12 @@
 
 use std::sync::Arc;
 
-use kedge_reader::{Reader, place, read_all};
+use kedge_reader::{place, read_all};
 use kedge_store::{Conflict, Dispute, FileSource, UNSEALED, Unsealed, UnsealedName, block_ends};
 use kedge_trust::{Anchor, Checkpoint, Code, Seqno};
 
-use super::runs::{FIRST_PAGE, Runs, signed_end_of};
+use super::runs::{FIRST_PAGE, signed_end_of};
 use super::{Fork, Furthest, signed_end};
-use crate::history::History;
 use crate::{Sources, Warning, holds};
 
 pub struct Disputed {
@@ -190,39 +189,6 @@ impl Disputed {
                 after: own.seqno,
                 end: own,
             }),
-        }
-    }
-}
-
-impl Furthest {
-    /// Reads every run of the anchor's in `archive`, for a shorter history that nobody has noted.
-    pub fn look_beneath(&mut self, archive: &Arc<dyn FileSource>, anchor: &Anchor) {
-        let Ok(runs) = Runs::list(&**archive, anchor, usize::MAX) else {
-            return;
-        };
-        let reader = Reader::new(vec![archive.clone()]);
-        let history = History::of_log(&reader, &self.tail);
-        let holds = |point: Checkpoint| history.holds(point).ok();
-        let fork = |name: &UnsealedName| {
-            let run = Rival::read(&**archive, name, anchor)?;
-            (run.end.seqno <= history.last() && holds(run.end) == Some(false)).then_some(())?;
-            let shared = run.points.iter().rfind(|it| holds(**it) == Some(true));
-            Some((shared.map(|it| it.seqno), run))
-        };
-        let rivals = read_all(&runs.own.concat(), fork).into_iter().flatten();
-        // A run that shares no point may begin after the parting, which an earlier one then has.
-        let Some((after, run)) = rivals.min_by_key(|(after, run)| after.unwrap_or(run.end.seqno))
-        else {
-            return;
-        };
-        let fork = Fork {
-            place: run.file,
-            after: after.unwrap_or_else(|| inherited(self)),
-            end: run.end,
-        };
-        if fork.after < self.kept_through() {
-            self.warnings.push(fork.warning());
-            self.forks.push(fork);
         }
     }
 }

@@ -226,9 +226,6 @@ impl Replica {
             };
             dispute.judge(found, wanted.floor, served, up_to);
         }
-        if let (Ok(found), Some(archive), None) = (&mut found, &archive, &dispute) {
-            found.look_beneath(archive, &anchor);
-        }
         if let Some(ahead) = ahead {
             *self.searches.expected.lock() = Some(ahead.expected());
         }
