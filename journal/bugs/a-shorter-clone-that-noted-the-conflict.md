@@ -18,7 +18,7 @@ after seqno 777, although the two histories part after 24.
 | Read the newest 64 runs in every search | That is eight minutes of history, and may be a gigabyte. It would pass the test and miss yesterday's clone. |
 | Read every run of the identity | Runs are never deleted, so that is several times the ledger, in the worst hour. |
 
-**The last was then built,** and taken out again. It is the commit "Read every run for a shorter clone in the last resort". It lists the identity's runs, reads each, and asks whether the chosen history holds its signed end.
+**The last was then built,** and taken out again. It is commit 74181410. It lists the identity's runs, reads each, and asks whether the chosen history holds its signed end.
 `test_a_loss_begins_where_a_shorter_clone_parted` passed with it. But each search of the archive then grows with the identity's life. These are the two searches of one dry run, with 200 payments a second and no clone:
 
 | the service had run for | runs | sealed ledger | requests, before and after | read, before and after |
