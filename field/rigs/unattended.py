@@ -3,6 +3,7 @@
 import shutil
 
 from rigs.keepers import counts
+from rigs.operators import killed_recovery
 from rigs.service import KEEPERS, LONG, THREE, kedge, require, within
 
 SPARES = ("spare1", "spare2", "spare3")
@@ -52,3 +53,13 @@ def await_spares(service, names):
 
     for name in names:
         require(within(LONG, lambda name=name: stands_by(name)), f"{name}: {service.log(name)}")
+
+
+def fence_every_keeper(service):
+    """By a recovery that is then killed. One does without a keeper that is slow to answer."""
+
+    def are_fenced():
+        killed_recovery(service, "fence")
+        return all(service.status(name).get("keeper", {}).get("fenced") for name in KEEPERS)
+
+    require(within(LONG, are_fenced), "not all are fenced")

@@ -1,6 +1,7 @@
 """An archive that is slow or away holds up no restart, and its notice counts once it is read."""
 
 import shutil
+import threading
 import time
 
 from rigs.bucket import Bucket
@@ -20,7 +21,7 @@ def archived(site, archive):
     return service
 
 
-def return_to_a_slow_archive(site, bucket, monkeypatch):
+def recovered_elsewhere(site, bucket):
     service = archived(site, "s3://b/p")
     service.kill()
     service.lose_keepers()
@@ -31,25 +32,26 @@ def return_to_a_slow_archive(site, bucket, monkeypatch):
     require(within(LONG, lambda: any("ended" in key for key in list(bucket.objects))), "no notice")
     service.kill(*NEW, *service.keepers)
     service.identity = old
-
-    slow_down(monkeypatch)
-    bring_back(service, *THREE)
     return service
 
 
 def test_a_slow_archive_does_not_hide_a_notice(site, bucket, monkeypatch):
-    expect_to_hear_of_the_end(return_to_a_slow_archive(site, bucket, monkeypatch))
+    service = recovered_elsewhere(site, bucket)
+    slow_down(monkeypatch)
+    bring_back(service, *THREE)
+    expect_to_hear_of_the_end(service)
 
 
 @known_issue("lost replicas that return with their keepers serve until they have read the notice")
 def test_lost_replicas_stay_closed_until_a_slow_archive_has_answered(site, bucket, monkeypatch):
-    service = return_to_a_slow_archive(site, bucket, monkeypatch)
-
-    def has_ended():
-        expect(not answering(service), "no answer under the ended identity", "one")
-        return any("has gone on as" in service.log(name) for name in THREE)
-
-    require(within(LONG, has_ended), "the notice was not heeded")
+    service, answer, is_over = recovered_elsewhere(site, bucket), Bucket.do_GET, threading.Event()
+    site.callback(is_over.set)
+    monkeypatch.setattr(Bucket, "do_GET", lambda call: is_over.wait() and answer(call))
+    bring_back(service, *THREE)
+    stale = within(LONG, lambda: answering(service))
+    expect(not stale, "no answer under the ended identity", stale)
+    is_over.set()
+    expect_to_hear_of_the_end(service)
 
 
 def test_a_slow_archive_only_delays_a_restart(site, bucket, monkeypatch):

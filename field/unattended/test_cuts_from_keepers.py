@@ -1,5 +1,8 @@
 """A recovery goes by the links between the seats and the keepers, and among the keepers."""
 
+import json
+from contextlib import closing
+
 import pytest
 
 from rigs.disasters import expect_nothing_lost, kept_service, lose_everything
@@ -37,10 +40,13 @@ def leave_two_keepers_ahead(service):
     """They are cut off from the other three, and alone hold a payment that nobody was told of."""
     network, ahead, others = service.network, KEEPERS[:2], KEEPERS[2:]
     settle(service)
-    leader = service.leader()
-    network.cut(service.ports_of(*others), service.ports_of(*ahead, *THREE))
-    service.call(leader, "/v1/payments", payment("ahead"), timeout=0.5)
-    require(within(LONG, lambda: holders(service, "ahead") == set(ahead)), "not on two keepers")
+    # The leader takes payments for only a second more, so the handshake comes first.
+    with closing(service.connect(service.leader())) as leader:
+        leader.connect()
+        network.cut(service.ports_of(*others), service.ports_of(*ahead, *THREE))
+        leader.request("POST", "/v1/payments", json.dumps(payment("ahead")))
+        is_held = within(LONG, lambda: holders(service, "ahead") == set(ahead))
+    require(is_held, "not on two keepers")
 
 
 def test_the_spares_take_over_although_two_keepers_are_ahead_behind_a_cut(isolated_site):

@@ -1,20 +1,15 @@
 """What only some keepers were told holds up no recovery."""
 
-from rigs.operators import killed_recovery
 from rigs.service import KEEPERS, LONG, THREE, require, within
-from rigs.unattended import SPARES, pay_as_bank, standing_by
+from rigs.unattended import SPARES, fence_every_keeper, pay_as_bank, standing_by
 
 
 def test_a_withdrawal_reaches_keepers_that_kept_running(isolated_site):
-    def is_fenced(name):
-        return service.status(name)["keeper"]["fenced"]
-
     def knows_of_it(name):
         return "have withdrawn it" in service.status(name)["message"]
 
     service = standing_by(isolated_site)
-    killed_recovery(service, "fence")
-    require(within(LONG, lambda: sum(map(is_fenced, KEEPERS)) == 5), "not all are fenced")
+    fence_every_keeper(service)
     service.kill(*THREE, *SPARES)
     with isolated_site.network.out_of_clients_reach(service.ports_of(*KEEPERS[3:])):
         withdrawal = service.recover("--withdraw")

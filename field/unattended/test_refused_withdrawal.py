@@ -1,17 +1,13 @@
 """A withdrawal that reaches too few keepers is sent to none, since they would copy it."""
 
-from rigs.operators import code, killed_recovery
-from rigs.service import KEEPERS, LONG, THREE, expect, require, within
-from rigs.unattended import standing_by
+from rigs.operators import code
+from rigs.service import KEEPERS, THREE, expect, require, within
+from rigs.unattended import fence_every_keeper, standing_by
 
 
 def test_a_refused_withdrawal_changes_nothing(isolated_site):
-    def is_fenced(name):
-        return service.status(name)["keeper"]["fenced"]
-
     service = standing_by(isolated_site)
-    killed_recovery(service, "fence")
-    require(within(LONG, lambda: all(map(is_fenced, KEEPERS))), "not all are fenced")
+    fence_every_keeper(service)
     service.kill(*THREE)
     with isolated_site.network.out_of_clients_reach(service.ports_of(*KEEPERS[:3])):
         require(code(done := service.recover("--withdraw")) == "too_few_keepers", done)
