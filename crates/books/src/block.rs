@@ -21,6 +21,8 @@ pub const TILE: u64 = 256;
 const LARGE_BYTES: usize = 96 << 10;
 /// Checking an order's signature takes about as long as executing this many bytes.
 const ORDER_BYTES: usize = 16 << 10;
+/// Waking other threads for fewer orders costs more than their checks, and saves no payment any time.
+const MANY_ORDERS: usize = 32;
 /// Set in an encoded block's count if a stamp follows it. No format 1 block holds that many leaves.
 const STAMPED: u32 = 1 << 31;
 
@@ -190,7 +192,7 @@ impl Block {
 
     /// Whether judging the block is worth more than one thread.
     pub(crate) fn is_laborious(&self) -> bool {
-        self.effort() >= LARGE_BYTES
+        self.is_large() || self.orders() >= MANY_ORDERS
     }
 
     /// Hashes the leaves, in parallel if there are enough.
