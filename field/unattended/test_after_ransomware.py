@@ -38,7 +38,7 @@ def test_a_recovery_by_hand_fills_the_seats_that_the_spares_left_vacant(site, co
     add_clean_machines(service, clean)
     require((recovery := service.recover()).ok, recovery)
     expect(seats(recovery) == set(clean), f"{count} seats", recovery)
-    assert ("too_few_replicas" in warnings(recovery)) == (count < len(FIVE)), recovery
+    assert ("below_strength" in warnings(recovery)) == (count < len(FIVE)), recovery
 
 
 def test_a_machine_may_take_up_the_ended_identity_in_the_middle_of_its_recovery(site):

@@ -161,6 +161,8 @@ pub enum Code {
     NotArchived,
     /// A new replica has no `archive` in its `node.toml`. Set it, and restart the node.
     ArchiveNotSet,
+    /// The service will have fewer replicas or spares. Add more once it is open.
+    BelowStrength,
     /// Banks and mirrors cannot follow this recovery by themselves. Hand out the new certificate.
     HandOutCertificate,
 

@@ -196,7 +196,7 @@ impl Machine {
         );
         if self.is_dry_run && !plan.is_drill() {
             warn(
-                Code::TooFewReplicas,
+                Code::BelowStrength,
                 dismissed.clone(),
                 "this spare gets no seat, so it is taken for lost and removed",
             );
@@ -227,7 +227,7 @@ impl Machine {
                  is open",
                 members.len()
             );
-            all.push(Warning::new(Code::TooFewReplicas, message));
+            all.push(Warning::new(Code::BelowStrength, message));
         }
         if let Some(key) = self
             .replacing_operator()
