@@ -150,6 +150,6 @@ def test_the_table_names_the_account_of_a_lost_freeze(site):
     service.operate("change-accounts", "B", "--freeze")
     service.kill()
     lost_after(service.data("replica1"), service.seqno, "--csv", file := site.dir / "lost.csv")
-    order, omitted, row, intent = csv.DictReader(file.read_text("utf-8-sig").splitlines())
-    assert [each["kind"] for each in (order, omitted, intent)] == ["order", "omitted", "change"]
+    row, intent = csv.DictReader(file.read_text("utf-8-sig").splitlines())
+    assert intent["kind"] == "change"
     expect((row.get("id"), row.get("frozen")) == ("B", "true"), "the freeze of B", row)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use kedge_books::{Transaction, changes_bank, readers};
+use kedge_books::{Detail, Transaction, changes_bank, readers};
 use kedge_local::lost::{Kept, Listing, Log, goes_on_from};
 use kedge_store::{LEDGER, LocalDisk, SET_ASIDE};
 use kedge_trust::{Code, Fingerprint, Seqno};
@@ -166,7 +166,8 @@ impl Arguments {
                 text += "This node has set nothing aside. If it has not yet run this release with \
                          the newest certificate, start it so, or give --after."
             }
-            None => text += "None of it concerns that bank.",
+            None if self.bank.is_some() => text += "None of it concerns that bank.",
+            None => text += "None of it changed anything.",
         }
         let report = json!({"branches": branches, "earlier": earlier, "count": count, "transactions": transactions});
         let (mut code, mut messages) = (Code::NotChecked, Vec::new());
@@ -227,7 +228,9 @@ impl Arguments {
             for leaf in block.leaves_from(block.first.max(branch.after.next())) {
                 let transaction = Transaction::decode(&leaf)?;
                 held += 1;
-                if self.bank.as_ref().is_none_or(|bank| concerns(&leaf, bank)) {
+                // These only carry the signature of other transactions, and leave nothing to redo.
+                let is_order = matches!(transaction.detail, Detail::Order { .. } | Detail::Omitted);
+                if !is_order && self.bank.as_ref().is_none_or(|bank| concerns(&leaf, bank)) {
                     let committed = transaction.seqno <= branch.committed;
                     let verdict = match transaction.seqno <= log.doubtful {
                         true => LossVerdict::MayBeKept,
