@@ -45,7 +45,14 @@ def test_what_would_bar_a_recovery_is_named_until_it_is_mended(isolated_site, fa
     pay_as_bank(service)
 
 
-def test_a_service_with_too_few_spares_says_so(site):
+def test_a_service_with_too_few_spares_says_so_until_it_has_more(site):
     service = standing_by(site, (*THREE, "spare1"))
     expect(within(LONG, lambda: is_warned(service)), "a warning", service.alarms())
     assert has_alarm(service, "it needs three spares, and has 1")
+
+    service.prepare("spare2", "spare3")
+    service.start()
+    service.operate("spare", "add", "spare2", "spare3", "--timeout", LONG)
+    service.pay(1)
+    require(service.opens(LONG), "a node lags")
+    assert not has_alarm(service, "it needs three spares"), service.alarms()

@@ -23,23 +23,48 @@ const GRACE: Duration = Duration::from_secs(3);
 /// Longer than a recovery waits for a silent machine.
 const LONGEST: Duration = Duration::from_secs(20);
 
+#[derive(Clone)]
+pub(super) struct Obstacle {
+    why: String,
+    /// Those that it was found with. It says nothing of others, such as an operator has just added.
+    spares: Vec<Member>,
+    since: Instant,
+    has_lasted: bool,
+}
+
 impl Replica {
     pub(super) async fn keep_forecasting(&self, network: Arc<dyn Network>) -> Infallible {
-        let (mut failing_since, mut pause) = (None, RETRY);
+        let mut pause = RETRY;
         loop {
             sleep(std::mem::replace(&mut pause, RETRY)).await;
-            let obstacle = match self.plan_without_replicas() {
+            let found = match self.plan_without_replicas() {
                 Some(plan) => {
-                    let obstacle = obstacle_to(plan, network.clone()).await;
-                    pause = obstacle.as_ref().map_or(INTERVAL, |_| RETRY);
-                    obstacle
+                    let spares = plan.spares.clone();
+                    let why = obstacle_to(plan, network.clone()).await;
+                    pause = why.as_ref().map_or(INTERVAL, |_| RETRY);
+                    why.map(|why| (why, spares))
                 }
                 None => None,
             };
-            failing_since = (obstacle.as_ref()).map(|_| failing_since.unwrap_or_else(Instant::now));
-            let has_lasted = failing_since.is_some_and(|since| since.elapsed() >= GRACE);
-            *self.unattended.obstacle.lock() = obstacle.filter(|_| has_lasted);
+            let mut known = self.unattended.obstacle.lock();
+            let before = known.take();
+            *known = found.map(|(why, spares)| {
+                let before = before.filter(|it| it.spares == spares);
+                let since = before.map_or_else(Instant::now, |it| it.since);
+                Obstacle {
+                    why,
+                    spares,
+                    since,
+                    has_lasted: since.elapsed() >= GRACE,
+                }
+            });
         }
+    }
+
+    pub(super) fn lasting_obstacle(&self) -> Option<String> {
+        let known = self.unattended.obstacle.lock().clone()?;
+        let is_current = self.known_directory()?.spares().eq(&known.spares);
+        (known.has_lasted && is_current).then_some(known.why)
     }
 
     /// `None` unless this replica leads a service that takes payments, and is to recover by itself.

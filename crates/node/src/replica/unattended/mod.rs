@@ -52,7 +52,7 @@ pub(super) struct Unattended {
     /// What the service waits for, while it has no leader.
     trouble: Mutex<Option<String>>,
     /// What would keep it from recovering if its replicas were lost now.
-    obstacle: Mutex<Option<String>>,
+    obstacle: Mutex<Option<forecast::Obstacle>>,
     /// What keeps this leader from changing the keepers.
     holdup: Mutex<Option<String>>,
     /// Held while the disk is timed, so that one that hangs keeps only one thread.
@@ -117,7 +117,7 @@ impl Replica {
     /// They end by themselves, with their cause.
     pub(super) fn add_unattended_alarms(&self, status: &mut kedge_wire::Status) {
         let trouble = self.unattended.trouble.lock().clone();
-        status.cannot_recover = (self.unattended.obstacle.lock().as_ref()).map(|why| {
+        status.cannot_recover = self.lasting_obstacle().map(|why| {
             format!("the service could not recover by itself if its replicas were lost now: {why}")
         });
         status.below_strength = self.open().ok().and_then(|it| strength::alarm(&it.engine));
