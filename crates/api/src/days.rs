@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use kedge_books::{ClosedDay, Date};
-use kedge_wire::{BusinessDay, ProvenDay};
+use kedge_wire::{BusinessDay, DaySoFar, ProvenDay};
 
 use super::Api;
 use super::caller::Caller;
@@ -19,6 +19,12 @@ type DateInPath = Result<Path<String>, PathRejection>;
 #[utoipa::path(get, path = "/v1/day", tag = "bank", responses((status = 200, body = BusinessDay)))]
 pub(super) async fn today(State(api): State<Arc<Api>>, caller: Caller) -> Reply {
     answer(&api, caller, Query::State(StateQuery::Day)).await
+}
+
+/// The caller's positions so far today.
+#[utoipa::path(get, path = "/v1/day/positions", tag = "bank", responses((status = 200, body = DaySoFar)))]
+pub(super) async fn positions(State(api): State<Arc<Api>>, caller: Caller) -> Reply {
+    answer(&api, caller, Query::State(StateQuery::Positions)).await
 }
 
 /// The closing of a business date, with the caller's positions: a bank's own, or else all. It is 404

@@ -258,7 +258,9 @@ pub(super) async fn succession(
 /// How this node is. It answers even while it serves nothing else.
 #[utoipa::path(get, path = "/v1/status", tag = "node", responses((status = 200, body = Status)))]
 pub(super) async fn status(State(api): State<Arc<Api>>, _: Observer) -> Json<Status> {
-    Json(api.status().await)
+    let status = api.status().await;
+    let payments = api.metrics.payments.get();
+    Json(Status { payments, ..status })
 }
 
 pub(super) fn page_size(limit: Option<usize>) -> Result<usize, ApiError> {
@@ -314,7 +316,11 @@ pub(super) async fn ask(api: &Api, caller: &mut Caller, query: Query) -> Result<
         Query::History(_) | Query::State(StateQuery::Accounts { .. }) => Some(&api.history_reads),
         // Payments wait while the state is read, and each of these may read thousands of entries.
         Query::State(
-            StateQuery::Channels | StateQuery::Controls | StateQuery::Directory | StateQuery::Nodes,
+            StateQuery::Channels
+            | StateQuery::Controls
+            | StateQuery::Directory
+            | StateQuery::Nodes
+            | StateQuery::Positions,
         ) => Some(&api.listings),
         Query::State(StateQuery::Account(_) | StateQuery::Channel(_) | StateQuery::Day) => None,
     };

@@ -92,6 +92,7 @@ pub(super) fn router(api: Arc<Api>) -> Router {
         .route("/v1/controls", get(controls::controls))
         .route("/v1/controls/stop", post(controls::stop))
         .route("/v1/day", get(days::today))
+        .route("/v1/day/positions", get(days::positions))
         .route("/v1/days/{date}", get(days::closing))
         .route("/v1/days/{date}/receipts", get(days::receipts))
         .route("/v1/transactions", get(pages::transactions))
@@ -223,6 +224,7 @@ pub fn openapi() -> Value {
         controls::controls,
         controls::stop,
         days::today,
+        days::positions,
         days::closing,
         days::receipts,
         reads::accounts,

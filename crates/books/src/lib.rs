@@ -58,7 +58,8 @@ pub use closing::{ClosedDay, DayClosed, Position, Totals, closes_for, is_closing
 pub use directory::{Change, Directory, Member, Principal, Signers, Signing};
 pub use effects::Effects;
 pub use executor::{
-    AccountIds, BORDER, Closing, Committed, Divergence, Executor, Signatures, Signer, Tally, View,
+    AccountIds, BORDER, Closing, Committed, DayTotals, Divergence, Executor, Signatures, Signer,
+    Tally, View,
 };
 pub use hold::{Decision, Decisions, Hold};
 pub use id_check::{Cancel, Fate, ID_SKEW_MILLIS, IdClaim, IdUse, Lookup, Placed};

@@ -140,6 +140,11 @@ impl Client {
         self.get("/v1/day").await
     }
 
+    /// The open day's positions. A bank gets only its own.
+    pub async fn positions(&self) -> Result<kedge_wire::DaySoFar, Error> {
+        self.get("/v1/day/positions").await
+    }
+
     /// The closing of a business date. A bank gets only its own positions.
     pub async fn closing(&self, date: Date) -> Result<ClosedDay, Error> {
         self.get(&format!("/v1/days/{date}")).await

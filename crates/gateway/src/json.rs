@@ -34,7 +34,7 @@ const JSON: &str = "application/json";
 const ANY_BANK: &str = "bank";
 
 /// These are passed on as they come, and so are their replies.
-const READS: [&str; 14] = [
+const READS: [&str; 15] = [
     "/v1/accounts",
     "/v1/accounts/{id}",
     "/v1/channels",
@@ -42,6 +42,7 @@ const READS: [&str; 14] = [
     "/v1/checkpoint",
     "/v1/controls",
     "/v1/day",
+    "/v1/day/positions",
     "/v1/days/{date}",
     "/v1/days/{date}/receipts",
     "/v1/openapi.json",

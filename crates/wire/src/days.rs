@@ -1,8 +1,8 @@
 //! The business day, and a closing with its proof.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use kedge_books::{ClosedDay, Date};
-use kedge_trust::{Anchor, Error, Receipt, Time};
+use kedge_books::{ClosedDay, Date, Position};
+use kedge_trust::{Anchor, Error, Receipt, Seqno, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -14,6 +14,41 @@ pub struct BusinessDay {
     /// Transactions of this time or later belong to a later date.
     #[schema(value_type = String, format = DateTime)]
     pub ends: Time,
+}
+
+/// The open business day's positions. Unlike a closing's, nothing proves them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DaySoFar {
+    pub day: BusinessDay,
+    #[schema(value_type = u64)]
+    pub as_of: Seqno,
+    /// In order of bank and currency. A bank gets only its own.
+    pub positions: Vec<PositionSoFar>,
+}
+
+/// One bank's day so far in one currency, in minor units. The numbers may need 128 bits.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PositionSoFar {
+    pub bank: String,
+    pub currency: String,
+    pub opening: i128,
+    pub paid: u128,
+    pub received: u128,
+    /// The sum of its balances: `opening`, less `paid`, plus `received`.
+    pub now: i128,
+}
+
+impl From<Position> for PositionSoFar {
+    fn from(whole: Position) -> Self {
+        Self {
+            bank: whole.bank,
+            currency: whole.currency,
+            opening: whole.opening,
+            paid: whole.paid,
+            received: whole.received,
+            now: whole.closing,
+        }
+    }
 }
 
 /// A closing with what proves it to a third party, as `kedge verify` takes it.

@@ -1,5 +1,7 @@
 //! What a node says about itself.
 
+use std::fmt;
+
 use kedge_trust::{Epoch, Fingerprint, Format, Hash, Seqno};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -31,6 +33,13 @@ pub struct Progress {
     pub done: u64,
     pub total: u64,
     pub seconds_left: Option<f64>,
+}
+
+impl fmt::Display for Progress {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}: {} of {}", self.phase, self.done, self.total)?;
+        (self.seconds_left).map_or(Ok(()), |left| write!(out, ", about {left:.0} s left"))
+    }
 }
 
 /// What a keeper says of itself.
@@ -151,6 +160,9 @@ pub struct Status {
     pub snapshot_bytes: u64,
     pub snapshot_bytes_served: u64,
     pub bytes_served: u64,
+    /// The payments that this node has answered since it started, as its metric counts them.
+    #[serde(default)]
+    pub payments: u64,
     /// The restore in progress.
     pub progress: Option<Progress>,
     /// The scrub in progress.
@@ -173,6 +185,11 @@ impl Status {
     /// Whether the node takes requests, which it does before its history is complete.
     pub fn serves(&self) -> bool {
         self.state == Readiness::Open || self.refilling
+    }
+
+    /// Whether it is open, and yet could confirm no commit. A keeper never confirms one.
+    pub fn is_stuck(&self) -> bool {
+        self.state == Readiness::Open && !self.can_commit && self.role != Role::Keeper
     }
 
     /// Clients of release 0.2.0 refuse a status whose `format` they do not know.
@@ -217,6 +234,7 @@ impl Status {
             snapshot_bytes: 0,
             snapshot_bytes_served: 0,
             bytes_served: 0,
+            payments: 0,
             progress: None,
             scrub: None,
             recovery_due: None,

@@ -51,6 +51,7 @@ pub enum StateQuery {
     Controls,
     Day,
     Nodes,
+    Positions,
 }
 
 /// A read of the ledger, which may have to wait for a disk or the archive.

@@ -5,7 +5,8 @@ use kedge_protocol::Refusal;
 use kedge_tasks::offload;
 use kedge_trust::Seqno;
 use kedge_wire::{
-    Account, Accounts, ChannelPosition, Channels, Controls, Listing, MAX_PAGE, NamedChannel, Nodes,
+    Account, Accounts, ChannelPosition, Channels, Controls, DaySoFar, Listing, MAX_PAGE,
+    NamedChannel, Nodes,
 };
 use serde::Serialize;
 
@@ -50,6 +51,7 @@ pub async fn from_state(
             Err(forbidden(caller, "banks"))
         }
         (StateQuery::Day, _) => answer(state, days::today).await,
+        (StateQuery::Positions, reader) => positions(state, reader).await,
         (StateQuery::Nodes, _) => answer(state, |view| Ok(nodes(&view.directory()))).await,
         (StateQuery::Directory, None) => {
             let read = |view: &View| Listing {
@@ -111,6 +113,29 @@ async fn accounts(
         })
     };
     answer(state, read).await
+}
+
+async fn positions(state: &impl ReadState, reader: Option<&str>) -> Result<Answer, Refusal> {
+    let read = |view: &View| {
+        (
+            days::today(view),
+            view.seqno(),
+            view.day_totals(),
+            view.checkpoint(),
+        )
+    };
+    let (day, as_of, totals, checkpoint) = state.read(read).await;
+    let (day, all) = (day?, offload(|| totals.positions()).await.into_iter());
+    let own = all.filter(|it| reader.is_none_or(|bank| bank == it.bank));
+    let positions = own.map(Into::into).collect();
+    Ok(Answer::new(
+        json(&DaySoFar {
+            day,
+            as_of,
+            positions,
+        }),
+        checkpoint,
+    ))
 }
 
 fn controls(view: &View, bank: &str) -> Controls {

@@ -31,7 +31,7 @@ use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Receipt, Seqno, ServiceKey
 pub use self::divergence::Divergence;
 pub use self::ids::AccountIds;
 pub use self::tally::Tally;
-pub use self::view::View;
+pub use self::view::{DayTotals, View};
 pub use format::BORDER;
 
 use self::execute::Place;

@@ -14,15 +14,26 @@ use super::rules::IndexedState;
 use super::{AccountIds, Committed};
 use crate::account::{Account, Origin};
 use crate::calendar::Date;
+use crate::closing::Position;
 use crate::directory::{BankNumber, Directory};
 use crate::effects::{Before, ChannelChange};
-use crate::state::day::Days;
+use crate::state::day::{Days, OpenDay};
 
 /// The state as of the last committed block.
 #[derive(Clone, Copy)]
 pub struct View<'a> {
     pub(super) books: &'a IndexedState,
     pub(super) uncommitted: &'a VecDeque<Committed>,
+}
+
+/// The open day's totals, which can be read after the state has been let go.
+pub struct DayTotals(Option<Arc<OpenDay>>, Arc<Directory>);
+
+impl DayTotals {
+    /// As if the day closed now, but with nothing held, since that takes a scan of the holds.
+    pub fn positions(self) -> Vec<Position> {
+        (self.0).map_or_else(Vec::new, |day| day.positions(&self.1, &Default::default()))
+    }
 }
 
 impl<'a> View<'a> {
@@ -59,6 +70,10 @@ impl<'a> View<'a> {
     pub fn day(&self) -> Option<(Date, Time)> {
         let (date, end) = self.days().open.as_ref()?.date?;
         Some((date, end.max(self.time())))
+    }
+
+    pub fn day_totals(&self) -> DayTotals {
+        DayTotals(self.days().open.clone(), self.directory())
     }
 
     /// The seqnos among which the closing of `date` lies, if it has had one.

@@ -16,7 +16,7 @@ use super::State;
 use super::accounts::Accounts;
 use crate::calendar::Date;
 use crate::closing::{ClosingPlace, Position, Totals};
-use crate::directory::BankNumber;
+use crate::directory::{BankNumber, Directory};
 use crate::limits::MAX_CURRENCY_BYTES;
 use crate::wire::{self, Malformed};
 
@@ -136,6 +136,41 @@ impl OpenDay {
         }
     }
 
+    /// In order of bank and currency.
+    pub fn positions(&self, directory: &Directory, held: &HashMap<Book, u128>) -> Vec<Position> {
+        let name = |bank| directory.bank_name(BankNumber(bank));
+        let mut totals = HashMap::<Book, BTreeMap<&str, [u128; 2]>>::default();
+        for (&((payer, currency), payee), paid) in &self.paid {
+            for (side, (bank, other)) in [(payer, payee), (payee, payer)].into_iter().enumerate() {
+                let own = totals.entry((bank, currency)).or_default();
+                own.entry(name(other)).or_default()[side] = *paid;
+            }
+        }
+        let position = |(book, opening): (&Book, &i128)| {
+            let own = totals.remove(book).unwrap_or_default();
+            let sum = |side: usize| own.values().map(|it| it[side]).fold(0, u128::wrapping_add);
+            let (paid, received) = (sum(0), sum(1));
+            let with = own.into_iter().map(|(bank, [paid, received])| Totals {
+                bank: bank.into(),
+                paid,
+                received,
+            });
+            Position {
+                bank: name(book.0).into(),
+                currency: book.1.code(),
+                opening: *opening,
+                paid,
+                received,
+                held: held.get(book).copied().unwrap_or(0),
+                closing: (opening.wrapping_sub_unsigned(paid)).wrapping_add_unsigned(received),
+                with: with.collect(),
+            }
+        };
+        let mut positions = Vec::from_iter(self.openings.iter().map(position));
+        positions.sort_by(|a, b| (&a.bank, &a.currency).cmp(&(&b.bank, &b.currency)));
+        positions
+    }
+
     /// Begins the next day with this one's closing positions.
     pub fn carry_over(&mut self, first: Seqno) {
         self.shift_openings(1);
@@ -172,41 +207,11 @@ impl State {
 
     /// Every position if `day` closed now, in order of bank and currency.
     pub(crate) fn positions(&self, day: &OpenDay) -> Vec<Position> {
-        let name = |bank| self.directory.bank_name(BankNumber(bank));
         let mut held = HashMap::<Book, u128>::default();
         for hold in self.holds.iter() {
             *held.entry((hold.banks.payer.0, hold.currency)).or_default() += hold.amount as u128;
         }
-        let mut totals = HashMap::<Book, BTreeMap<&str, [u128; 2]>>::default();
-        for (&((payer, currency), payee), paid) in &day.paid {
-            for (side, (bank, other)) in [(payer, payee), (payee, payer)].into_iter().enumerate() {
-                let own = totals.entry((bank, currency)).or_default();
-                own.entry(name(other)).or_default()[side] = *paid;
-            }
-        }
-        let position = |(book, opening): (&Book, &i128)| {
-            let own = totals.remove(book).unwrap_or_default();
-            let sum = |side: usize| own.values().map(|it| it[side]).fold(0, u128::wrapping_add);
-            let (paid, received) = (sum(0), sum(1));
-            let with = own.into_iter().map(|(bank, [paid, received])| Totals {
-                bank: bank.into(),
-                paid,
-                received,
-            });
-            Position {
-                bank: name(book.0).into(),
-                currency: book.1.code(),
-                opening: *opening,
-                paid,
-                received,
-                held: held.get(book).copied().unwrap_or(0),
-                closing: (opening.wrapping_sub_unsigned(paid)).wrapping_add_unsigned(received),
-                with: with.collect(),
-            }
-        };
-        let mut positions = Vec::from_iter(day.openings.iter().map(position));
-        positions.sort_by(|a, b| (&a.bank, &a.currency).cmp(&(&b.bank, &b.currency)));
-        positions
+        day.positions(&self.directory, &held)
     }
 
     /// Checks that the day names only banks that exist, after loading outside bytes.

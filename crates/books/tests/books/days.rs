@@ -210,6 +210,23 @@ fn the_first_block_past_the_end_begins_with_the_closing_and_its_payments_are_tom
 }
 
 #[test]
+fn the_open_days_positions_have_only_what_is_committed() {
+    let mut leader = small();
+    let now = |leader: &Leader| {
+        let positions = leader.executor.committed().day_totals().positions();
+        Vec::from_iter(
+            positions
+                .iter()
+                .map(|it| (it.paid, it.received, it.closing)),
+        )
+    };
+    leader.execute(&[pay("north", "c", 1, &[payment("n1", "s1", 7)])]);
+    assert_eq!(now(&leader), [(0, 0, 0), (0, 0, 0)]);
+    leader.commit_oldest();
+    assert_eq!(now(&leader), [(7, 0, -7), (0, 7, 7)]);
+}
+
+#[test]
 fn an_outage_gives_one_closing_and_an_opening_none() {
     let mut leader = small();
     let opening = [leader.recovery(Epoch(1), false)];
