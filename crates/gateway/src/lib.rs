@@ -35,7 +35,7 @@ use kedge_trust::{Code, Time};
 
 pub use agents::{Agents, Route};
 pub use bars::Bars;
-pub use listen::{Tls, serve};
+pub use listen::{Tls, is_from_a_web_page, serve};
 pub use parts::known_as;
 
 use crate::gather::Gatherer;

@@ -125,7 +125,7 @@ async fn converse(
 }
 
 /// Any site can make a browser on this machine call loopback, directly or under the site's own name.
-fn is_from_a_web_page(headers: &HeaderMap) -> bool {
+pub fn is_from_a_web_page(headers: &HeaderMap) -> bool {
     let is_loopback = |name: Authority| {
         let address = name.host().trim_matches(['[', ']']).parse::<IpAddr>();
         name.host().eq_ignore_ascii_case("localhost") || address.is_ok_and(|it| it.is_loopback())

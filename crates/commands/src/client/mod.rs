@@ -5,6 +5,7 @@ mod apply;
 mod banks;
 mod changes;
 pub mod connection;
+mod console;
 pub mod day;
 mod decide;
 mod follow;
@@ -25,6 +26,7 @@ mod spares;
 mod spool;
 mod statement;
 mod status;
+mod survey;
 pub mod table;
 mod targets;
 mod transactions;
@@ -37,6 +39,8 @@ use crate::output::Output;
 pub enum Command {
     /// Say whether the service takes payments, and show how each node is
     Status(status::Status),
+    /// Show the status and the day's positions in a browser
+    Console(console::Console),
     /// Open accounts (operator)
     OpenAccounts(accounts::OpenAccounts),
     /// Change accounts' credit limits, or freeze them (operator)
@@ -102,6 +106,7 @@ impl Command {
         crate::block_on(async {
             match self {
                 Self::Status(command) => command.run(out).await,
+                Self::Console(command) => command.run(out).await,
                 Self::OpenAccounts(command) => command.run(out).await,
                 Self::ChangeAccounts(command) => command.run(out).await,
                 Self::Accounts(command) => command.run(out).await,

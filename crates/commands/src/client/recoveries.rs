@@ -37,7 +37,7 @@ impl Recoveries {
     }
 }
 
-fn who(recovery: &Recovery) -> String {
+pub fn who(recovery: &Recovery) -> String {
     let keys = Vec::from_iter(recovery.approved_by.iter().flatten().map(word));
     match recovery.unattended {
         true => "; unattended".into(),
@@ -54,7 +54,7 @@ fn shared_through(recovery: &Recovery) -> kedge_trust::Seqno {
     }
 }
 
-fn in_words(recovery: &Recovery) -> String {
+pub fn in_words(recovery: &Recovery) -> String {
     match recovery.completeness {
         Completeness::Quorum { disks, of } | Completeness::MajorityRunning { disks, of } => {
             format!("nothing lost, by {disks} of {of} disks")

@@ -16,7 +16,7 @@ const MOST_NAMED: usize = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
-enum Outcome {
+pub enum Outcome {
     /// Payments go on.
     RiddenOut,
     /// They stop, and the nodes that remain are sure to hold all that were acknowledged.
@@ -27,8 +27,8 @@ enum Outcome {
 
 #[derive(Serialize)]
 pub struct SiteLoss {
-    lost: Vec<String>,
-    outcome: Outcome,
+    pub lost: Vec<String>,
+    pub outcome: Outcome,
 }
 
 /// For each site and each pair, if the operator has named any. `works` and `has_history` are asked of a node's name.

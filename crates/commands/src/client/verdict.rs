@@ -20,6 +20,9 @@ pub struct Witness<'a> {
 pub struct StatusSummary {
     #[serde(rename = "verdict")]
     pub words: String,
+    /// The parts of `words`. The first says whether the service takes payments.
+    #[serde(skip)]
+    pub sentences: Vec<String>,
     pub can_commit: bool,
     /// How many more machines may fail, whichever they are. `None` unless all voters were asked.
     pub failures_survived: Option<usize>,
@@ -98,8 +101,10 @@ impl StatusSummary {
             .chain([(can_commit && recoveries.is_none()).then(|| {
                 "The recoveries could not be read, so no accepted loss is named here.".into()
             })]);
+        let sentences = Vec::from_iter(first.chain(sentences.flatten()));
         Self {
-            words: Vec::from_iter(first.chain(sentences.flatten())).join(" "),
+            words: sentences.join(" "),
+            sentences,
             can_commit,
             failures_survived,
             site_losses: losses,
