@@ -2,7 +2,8 @@
 
 import pytest
 
-from rigs.service import KEEPERS, LONG, THREE, expect, kedge, require, within
+from rigs.holds import answer
+from rigs.service import KEEPERS, LONG, THREE, expect, free_port, kedge, require, within
 from rigs.unattended import SPARES, has_alarm, pay_as_bank, standing_by
 
 WARNING = "could not recover by itself if its replicas were lost now"
@@ -45,14 +46,15 @@ def test_what_would_bar_a_recovery_is_named_until_it_is_mended(isolated_site, fa
     pay_as_bank(service)
 
 
-def test_a_service_with_too_few_spares_says_so_until_it_has_more(site):
+def test_a_service_with_too_few_spares_says_how_many_it_has_now(site):
     service = standing_by(site, (*THREE, "spare1"))
     expect(within(LONG, lambda: is_warned(service)), "a warning", service.alarms())
     assert has_alarm(service, "it needs three spares, and has 1")
 
-    service.prepare("spare2", "spare3")
-    service.start()
-    service.operate("spare", "add", "spare2", "spare3", "--timeout", LONG)
+    url, key = f"https://127.0.0.1:{free_port()}", service.new_key("spare2")
+    added = {"add_spare": {"name": "spare2", "url": url, "key": key}}
+    answer(service, "/v1/directory", {"changes": [added]})
     service.pay(1)
-    require(service.opens(LONG), "a node lags")
-    assert not has_alarm(service, "it needs three spares"), service.alarms()
+    require(within(LONG, lambda: all(map(service.is_current, THREE))), "a replica lags")
+    assert not has_alarm(service, "and has 1"), service.alarms()
+    assert within(LONG, lambda: has_alarm(service, "and has 2")), service.alarms()
