@@ -18,7 +18,7 @@ HOSTILE = "<img src=x onerror=document.write(1)>"
 # It finds no address but loopback, and starts no traffic of its own.
 BROWSER = """chromium --headless --no-sandbox --disable-gpu --disable-dev-shm-usage --no-first-run
     --disable-background-networking --disable-component-update --disable-sync --no-proxy-server
-    --disable-breakpad --dump-dom""".split()
+    --disable-breakpad --dump-dom"""
 ONLY_LOOPBACK = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"
 
 
@@ -45,20 +45,17 @@ def text_of(page):
 
 
 def await_page(url, *patterns):
-    """Gives the text of the first page that has them all."""
-
-    def complete():
+    def is_complete():
         text = text_of(ask(url)[1])
-        return all(re.search(pattern, text) for pattern in patterns) and text
+        return all(re.search(pattern, text) for pattern in patterns)
 
-    assert (text := within(LONG, complete)), f"{patterns} are not in {text_of(ask(url)[1])}"
-    return text
+    assert within(LONG, is_complete), f"{patterns} are not in {text_of(ask(url)[1])}"
 
 
 def in_a_browser(url, folder):
     """The document as the browser has built it."""
     folder.mkdir()
-    words = [*BROWSER, ONLY_LOOPBACK, f"--user-data-dir={folder}", url]
+    words = [*BROWSER.split(), ONLY_LOOPBACK, f"--user-data-dir={folder}", url]
     home = {"PATH": os.environ["PATH"], "HOME": str(folder)}
     with (folder / "page").open("w") as page, (folder / "log").open("w") as log:
         browser = subprocess.Popen(words, stdout=page, stderr=log, env=home, process_group=0)
