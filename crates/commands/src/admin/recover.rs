@@ -55,7 +55,7 @@ pub struct Flags {
     /// The newest certificate, which stays unchanged [default: service.pem, which is replaced]
     #[arg(long, value_name = "PEM")]
     pub identity: Option<PathBuf>,
-    /// Try only this snapshot; if it fails, replay in full
+    /// Use only this snapshot, and refuse if it does not verify
     #[arg(long, value_name = "FILE")]
     pub snapshot: Option<PathBuf>,
     /// Trust no snapshot or delta: execute every transaction from genesis
