@@ -41,6 +41,11 @@ impl Shelf {
         self.0.lock().retain(|held| !Arc::ptr_eq(held, run));
     }
 
+    /// Whether `lead` is into a run that it no longer holds. A run goes before its files do.
+    pub(crate) fn has_dropped(&self, lead: &Lead) -> bool {
+        matches!(lead, Lead::In(run, _) if !self.0.lock().iter().any(|held| Arc::ptr_eq(held, run)))
+    }
+
     /// What the filters and the rest of the parts' heads take.
     pub fn memory_bytes(&self) -> u64 {
         let runs = self.all();

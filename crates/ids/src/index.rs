@@ -278,7 +278,13 @@ impl Ids {
         };
         match within(&self.0.near, Reach::OwnDisk).await {
             Ok(found) => Ok(found),
-            Err(_) => within(far, Reach::All).await,
+            // A merge replaces a run during a keeper's look-up. It asks a dark keeper for the deleted
+            // file, and waits 8 s. With two keepers down, so does every payment.
+            Err(doubt) if leads.iter().any(|it| self.0.shelf.has_dropped(&it.2)) => Err(doubt),
+            Err((_, why)) => {
+                tracing::debug!("a look-up of ids reads other machines: {why}");
+                within(far, Reach::All).await
+            }
         }
     }
 
@@ -338,3 +344,6 @@ fn unknown(which: &str, why: &str) -> Refusal {
          done; send the same request again later"
     ))
 }
+
+#[cfg(test)]
+mod tests;
