@@ -8,27 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from datetime import UTC, date, datetime, timedelta
 
-from rigs.clocks import clocks_off_by
+from rigs.clocks import at_noon, clocks_off_by, zone_ending
 from rigs.holds import CALLERS, add_payee, answer, decisions, hold, pay, payment
 from rigs.imports import import_from, importer
 from rigs.service import LONG, expect, kedge, release, require, within
 from rigs.upgrading import restart_in_this_release
 
 DAY = 24 * 3600
-
-
-def zone_ending(day, end):
-    """The POSIX rule of a zone in which midnight ends that date at `end`."""
-    midnight = datetime.fromisoformat(f"{day}T00:00Z") + timedelta(days=1)
-    behind = int((end - midnight).total_seconds())
-    hours, seconds = divmod(abs(behind), 3600)
-    return f"<ZZZ>{'-' if behind < 0 else '+'}{hours}:{seconds // 60:02}:{seconds % 60:02}"
-
-
-def at_noon():
-    """The settings under which no date ends by itself for twelve hours."""
-    now = datetime.now(UTC)
-    return {"time_zone": zone_ending(now.date(), now + timedelta(hours=12))}
 
 
 def today(service):

@@ -2,7 +2,7 @@
 
 from signal import SIGCONT, SIGSTOP
 
-from rigs.clocks import clocks_off_by
+from rigs.clocks import at_noon, clocks_off_by
 from rigs.disks import hang_disks, mend_disks, slow_disks, use_faulty_disks
 from rigs.keepers import holders, payment
 from rigs.outages import WATCH, begin_recovery, expect_payments
@@ -18,7 +18,8 @@ def test_payments_go_on_once_all_clocks_are_set_right(site):
         status, _ = service.call("replica1", "/v1/payments", payment("in-flight"), timeout=2)
         return status != 503 and within(LONG, lambda: holders(service, "in-flight", ["replica1"]))
 
-    service = site.service(names=("replica1",))
+    # A date that ended in that hour would be closed, and so give the keepers its time.
+    service = site.service(names=("replica1",), **at_noon())
     service.pay(1)
     service.kill()
     with clocks_off_by("+1h"):

@@ -17,6 +17,20 @@ def stamp(seconds=0):
     return moment.isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 
+def zone_ending(day, end):
+    """The POSIX rule of a zone in which midnight ends that date at `end`."""
+    midnight = datetime.fromisoformat(f"{day}T00:00Z") + timedelta(days=1)
+    behind = int((end - midnight).total_seconds())
+    hours, seconds = divmod(abs(behind), 3600)
+    return f"<ZZZ>{'-' if behind < 0 else '+'}{hours}:{seconds // 60:02}:{seconds % 60:02}"
+
+
+def at_noon():
+    """The settings under which no date ends by itself for twelve hours."""
+    now = datetime.now(UTC)
+    return {"time_zone": zone_ending(now.date(), now + timedelta(hours=12))}
+
+
 def answer(service, name, path):
     def final():
         status, reply = service.call(name, path)

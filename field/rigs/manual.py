@@ -18,6 +18,9 @@ FENCED = re.compile(r"^( *)```(\w*)\n(.*?)^\1```$", re.M | re.S)
 # A block with one of these builds the program, or needs root on a real machine.
 ELSEWHERE = re.compile(r"\b(cargo|scp|ssh|sudo|systemctl) ")
 
+# These only look, and show how the nodes stand at that moment. A slow one is left out.
+LOOKS = re.compile(r"kedge (status|recover .*--dry-run).*")
+
 
 class Block(NamedTuple):
     """`shown` are the lines of the output that the page prints after it."""
@@ -99,12 +102,15 @@ class Reader(ExitStack):
         if commands.endswith("&"):
             self._keep(subprocess.Popen([*shell, f"exec {commands[:-1]}"], **options))
             return
-        done = subprocess.run(
-            [*shell, commands], stdout=subprocess.PIPE, text=True, timeout=HUNG, **options
-        )
-        expect(done.returncode == 0, f"this to succeed:\n{commands}\n", done.stdout)
-        for line in block.shown:
-            expect(is_in(self._placed(line), done.stdout), repr(line), done.stdout)
+        runs, shown = [], list(map(self._placed, block.shown))
+
+        def is_as_shown():
+            runs.append(subprocess.run([*shell, commands], text=True, timeout=HUNG, **options))
+            return runs[-1].returncode == 0 and all(is_in(it, runs[-1].stdout) for it in shown)
+
+        options["stdout"] = subprocess.PIPE
+        is_right = within(LONG if LOOKS.fullmatch(commands) else 0, is_as_shown)
+        expect(is_right, f"this to succeed and show {shown}:\n{commands}\n", runs[-1].stdout)
 
     def _keep(self, process):
         """It runs until the reader is closed. One that listens is waited for."""
