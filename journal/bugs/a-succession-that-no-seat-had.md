@@ -8,4 +8,6 @@ ruled it out, and no leader could record it. Banks could follow only through a k
 The first guess was a wait for a seat that had been removed. The seed failed just the same with that changed. Printing each replica's view showed the spare.
 
 A replica that lacks the succession now asks the keepers for it, and checks it as it would a delivery. The seed is 1 of `no_late_plan_or_change_of_nodes_undoes_another`, at commit 3e089600 with `BEGINNING` set to
-1,800,057,596,000. It fails without the change and passes with it. No test of today's aims at this.
+1,800,057,596,000. It fails without the change and passes with it.
+
+**Test.** `test_replicas_fetch_a_succession_that_only_the_keepers_were_given`, which fails with the program of commit 3e089600.
