@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use kedge_protocol::keeper::{Awaited, Delivery, Greeted, Keep, KeeperCall, Standing};
-use kedge_protocol::steps::{KeeperReport, KeptSuccessor, RecoveryStep, SignedWithdraw};
+use kedge_protocol::steps::{
+    Acceptance, KeeperReport, KeptSuccessor, RecoveryStep, SignedWithdraw,
+};
 use kedge_protocol::{Entries, pack};
 use kedge_rules::keepers::{Answer, Past};
 use kedge_trust::{Checkpoint, Fingerprint, Lineage};
@@ -25,7 +27,7 @@ type Note = (
 /// Gives how many bytes it took, if they were well formed.
 type Decoder = fn(&[u8]) -> Option<usize>;
 
-const DECODERS: [Decoder; 11] = [
+const DECODERS: [Decoder; 12] = [
     call,
     taken::<RecoveryStep>,
     taken::<Answer>,
@@ -37,6 +39,7 @@ const DECODERS: [Decoder; 11] = [
     taken::<Note>,
     taken::<Past>,
     taken::<SignedWithdraw>,
+    taken::<Acceptance>,
 ];
 
 pub fn run(input: &[u8]) {

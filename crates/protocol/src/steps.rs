@@ -75,6 +75,8 @@ requests! {
         PrepareBridge(PrepareBridge) -> Prepared,
         CheckSealed(CheckSealed) -> SealedHistory,
         SignedWithdraw(SignedWithdraw) -> bool,
+        KeeperAccept(KeeperAccept) -> Signed<Acceptance>,
+        AcceptedRecord(AcceptedRecord) -> KeeperRecorded,
     }
 }
 
@@ -695,7 +697,9 @@ impl RecoveryStep {
             | Self::Mint(Mint { ballot, .. })
             | Self::Install(Install { ballot, .. })
             | Self::KeeperFence(KeeperFence { ballot, .. })
+            | Self::KeeperAccept(KeeperAccept { ballot, .. })
             | Self::Record(Record { ballot, .. }) => Some(*ballot),
+            Self::AcceptedRecord(AcceptedRecord { step, .. }) => Some(step.grounds.ballot),
             Self::KeeperPrepare(KeeperPrepare(grounds))
             | Self::KeeperRecord(KeeperRecord { grounds, .. }) => Some(grounds.ballot),
             Self::Look(_)
@@ -730,6 +734,7 @@ impl RecoveryStep {
         use RecoveryStep::{Install, Open, Prepare, Rehearse};
         matches!(self, Rehearse(_) | Prepare(_) | Install(_) | Open(_))
             || matches!(self, Self::PrepareBridge(_))
+            || matches!(self, Self::KeeperAccept(_) | Self::AcceptedRecord(_))
             || matches!(
                 self,
                 Self::KeeperPrepare(_) | Self::KeeperRecord(_) | Self::TryChoices(_)

@@ -45,12 +45,12 @@ use std::sync::Arc;
 use kedge_books::Member;
 use kedge_protocol::SourceReport;
 use kedge_protocol::steps::{
-    Enlisted, Gap, KeeperRecorded, KeeperReport, KeptSuccessor, Lacking, LogEnd, Prepared,
-    Rehearsed, Searched, Vacancy, Vitals,
+    Acceptance, Enlisted, Gap, KeeperRecord, KeeperRecorded, KeeperReport, KeptSuccessor, Lacking,
+    LogEnd, Prepared, Rehearsed, Searched, Vacancy, Vitals,
 };
 use kedge_protocol::{Call, DiskReport, Minted, RecoveryStep, Refusal, Reply, Request};
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Lineage, Signature};
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Lineage, Signature, Signed};
 
 use self::conclude::Concluding;
 use self::directory::Recovered;
@@ -147,6 +147,7 @@ enum Topic {
     KeeperProbe,
     KeeperFence,
     KeeperPrepare,
+    KeeperAccept,
     KeeperRecord,
     Vacancy,
     Enlist,
@@ -183,6 +184,7 @@ struct Rounds {
     keeper_probes: Round<KeeperReport>,
     keeper_fences: Round<KeeperReport>,
     keeper_restores: Round<()>,
+    keeper_acceptances: Round<Signed<Acceptance>>,
     keeper_records: Round<KeeperRecorded>,
     vacancies: Round<Vacancy>,
     enlistments: Round<Enlisted>,
@@ -204,6 +206,7 @@ enum Phase {
     Install(Arc<Fenced>, ReplicaId),
     Confirm(Arc<Concluding>),
     Record(Arc<Concluding>),
+    KeeperAccept(Arc<Concluding>, Arc<KeeperRecord>),
     KeeperRecord(Arc<Concluding>, Arc<KeptSuccessor>),
     Publish(Arc<Concluding>),
     Open(Arc<Concluding>),
@@ -393,6 +396,7 @@ impl Machine {
                 Phase::Install(fenced, minter) => self.install(fenced, minter),
                 Phase::Confirm(concluding) => self.confirm(concluding),
                 Phase::Record(concluding) => self.record(concluding),
+                Phase::KeeperAccept(concluding, step) => self.await_acceptances(concluding, &step),
                 Phase::KeeperRecord(concluding, successor) => {
                     self.record_on_keepers(concluding, &successor)
                 }
@@ -483,6 +487,7 @@ impl Machine {
             Topic::KeeperProbe => &mut rounds.keeper_probes,
             Topic::KeeperFence => &mut rounds.keeper_fences,
             Topic::KeeperPrepare => &mut rounds.keeper_restores,
+            Topic::KeeperAccept => &mut rounds.keeper_acceptances,
             Topic::KeeperRecord => &mut rounds.keeper_records,
             Topic::Vacancy => &mut rounds.vacancies,
             Topic::Enlist => &mut rounds.enlistments,

@@ -114,6 +114,12 @@ impl<T> Round<T> {
         self.refusals.values().find(|why| obstacle.is(why))
     }
 
+    /// Refuses if a node shows that a later recovery has taken over, or has finished.
+    pub fn check_not_outbid(&self) -> Result<(), Refusal> {
+        let shown = (self.refused(Obstacle::Outbid)).or(self.refused(Obstacle::Replaced));
+        shown.map_or(Ok(()), |_| Err(Refusal::superseded()))
+    }
+
     /// Explains why too few replicas did a step, under the code of the most telling refusal.
     pub fn shortfall(&self, step: &str) -> Refusal {
         let is_telling = |why: &&Refusal| {

@@ -14,6 +14,23 @@ pub struct Ballot {
 }
 
 impl Ballot {
+    /// This bit of the random part is set in the operators' ballots. Their successor needs no acceptances,
+    /// so a node that copied their ballot could otherwise have a rival recorded under it.
+    const OF_OPERATORS: u64 = 1 << 63;
+
+    /// The same round, for a run of a node's or else of the operators'.
+    pub fn for_runner(self, is_a_node: bool) -> Self {
+        let attempt = match is_a_node {
+            true => self.attempt & !Self::OF_OPERATORS,
+            false => self.attempt | Self::OF_OPERATORS,
+        };
+        Self { attempt, ..self }
+    }
+
+    pub fn is_a_nodes(self) -> bool {
+        self == self.for_runner(true)
+    }
+
     /// A ballot above all that were `seen`.
     pub fn above(seen: impl IntoIterator<Item = Self>, attempt: u64) -> Self {
         let round = seen

@@ -104,6 +104,8 @@ pub enum Safeguard {
     WithdrawalsAreSigned,
     /// No automatic run goes by an attestation.
     OnlyOperatorsAttest,
+    /// Where operators must sign, the service key's word of a release makes no rival branch dead.
+    OnlyKeepersProveABranchDead,
     /// A keeper holds a block only once it has executed it.
     KeepersJudgeBeforeTheyAnswer,
     /// And looked its ids up.

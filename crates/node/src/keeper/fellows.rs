@@ -76,6 +76,7 @@ impl Keeper {
             may_hurry = !may_hurry || self.stance().waking.counts();
             let round = self.greet_all(held, end.checkpoint(), may_hurry).await;
             self.note_holders(held, end, &round);
+            self.witness(held, end, &round).await;
             self.fetch_what_waits(held, &round).await;
             self.hear_of_lull(held, end, &round).await;
             let elsewhere = self.hear(held, round.clone()).await;

@@ -28,6 +28,7 @@ mod served;
 mod silence;
 mod supervisor;
 mod tending;
+mod witnessing;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
@@ -110,6 +111,8 @@ struct Life {
     pace: Option<(Time, Instant)>,
     /// The time of the last block that had to wait, and when that came.
     leap: Option<(Time, Instant)>,
+    /// How far it has seen a majority hold the log of that identity.
+    witnessed: Option<(Fingerprint, Checkpoint)>,
     /// When it first counted, in Unix seconds.
     open_since: Option<f64>,
 }

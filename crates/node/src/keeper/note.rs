@@ -11,10 +11,11 @@ use arc_swap::ArcSwap;
 use kedge_protocol::Refusal;
 use kedge_protocol::keeper::Standing;
 use kedge_protocol::steps::SignedWithdraw;
-use kedge_rules::keepers::{self, Answer, End, Past, Waking};
+use kedge_rules::fence::Ballot;
+use kedge_rules::keepers::{self, Accepting, Answer, End, NotFenced, Past, Waking};
 use kedge_store::{Disk, Miss, read_note, write_note};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Checkpoint, Epoch, Fingerprint, Lineage};
+use kedge_trust::{Anchor, Checkpoint, Epoch, Fingerprint, Hash, Lineage};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -90,12 +91,14 @@ fn epoch_of(anchor: &Anchor) -> Epoch {
 }
 
 /// What a keeper can prove to the others. Release 0.5.0 must read the note, so this has a file of its own.
-/// Losing it can only make keepers wait.
+/// Losing it can only make keepers wait, or a recovery admit a possible loss.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Proofs {
     pub past: Past,
     /// The last that it has taken, under whichever identity.
     pub withdrawal: Option<SignedWithdraw>,
+    /// How far it had seen a majority hold the log of that identity, when that last stood still.
+    pub witnessed: Option<(Fingerprint, Checkpoint)>,
 }
 
 /// The note, and how far this process has come towards counting, at one moment.
@@ -113,6 +116,8 @@ pub struct NoteFile {
     /// What the disk holds. The lock is held while that changes.
     stored: Mutex<(Option<Note>, Option<Proofs>)>,
     writing_since: Mutex<Option<Instant>>,
+    /// The lock is held while `current` changes.
+    accepting: Mutex<Accepting<Hash>>,
 }
 
 impl NoteFile {
@@ -173,6 +178,7 @@ impl NoteFile {
         let file = Self {
             disk,
             pledger: pledger.clone(),
+            accepting: Mutex::new(Accepting::above(&note.standing)),
             current: ArcSwap::from_pointee(Stance {
                 note,
                 proofs,
@@ -187,6 +193,20 @@ impl NoteFile {
     /// For how long the write that is under way has lasted.
     pub fn waited(&self) -> Duration {
         (self.writing_since.lock()).map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Accepts a successor of `identity`, and gives the keeper's answer at that moment. It needs no disk.
+    pub fn accept(
+        &self,
+        identity: Fingerprint,
+        ballot: Ballot,
+        successor: Hash,
+    ) -> Result<Answer, NotFenced> {
+        let (mut accepting, stance) = (self.accepting.lock(), self.current.load_full());
+        let standing = Some(&stance.note.standing).filter(|it| it.identity == identity);
+        let standing = standing.ok_or(NotFenced::Unreported)?;
+        accepting.accept(standing, ballot, successor)?;
+        Ok(stance.waking.answer(standing, None))
     }
 
     /// Blocks.
@@ -221,6 +241,10 @@ impl NoteFile {
         }
         if is_whole {
             self.pledger.note_revision(identity, stance.note.revision)?;
+        }
+        let mut accepting = self.accepting.lock();
+        if stance.waking.counts() && !before.waking.counts() {
+            *accepting = Accepting::above(&stance.note.standing);
         }
         self.current.store(Arc::new(stance));
         Ok(result)
@@ -293,12 +317,13 @@ mod tests {
         }
     }
 
-    /// A keeper wrote them once it had taken a withdrawal, and had restarted.
+    /// A keeper wrote them once it had taken a withdrawal, and had restarted. The witnessed point is made up.
     #[test]
     fn the_golden_proofs_keep_their_signature() {
         let proofs: Proofs = read_note(&LocalDisk::new(GOLDEN), PROOFS_FILE)
             .unwrap()
             .unwrap();
+        assert_eq!(proofs.witnessed.unwrap().1.seqno.0, 7);
         assert!(encode_note(&proofs) == std::fs::read(format!("{GOLDEN}/{PROOFS_FILE}")).unwrap());
         assert!(proofs.past != Past::default());
         let identity = "7ca0cce4b1ef96455fb026ee8513fa4924bd7874221fced677a957f38a5dce28";

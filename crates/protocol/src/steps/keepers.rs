@@ -251,6 +251,36 @@ pub struct KeeperRecord {
     pub successor: KeptSuccessor,
 }
 
+/// A node has a keeper accept one successor, by [`KeptSuccessor::hash`], under its ballot. From format 5 on.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct KeeperAccept {
+    pub ballot: Ballot,
+    pub successor: Hash,
+}
+
+/// A keeper's word that it accepts no other successor under that ballot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    pub ballot: Ballot,
+    pub successor: Hash,
+    pub answer: Answer,
+}
+
+impl Statement for Acceptance {
+    const DOMAIN: &'static str = "application/kedge.acceptance.v1";
+
+    fn fields(&self) -> Vec<Value> {
+        packed(self)
+    }
+}
+
+/// The record of a successor that [needs acceptances](kedge_rules::keepers::needs_acceptances).
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AcceptedRecord {
+    pub step: KeeperRecord,
+    pub acceptances: Vec<Signed<Acceptance>>,
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct KeeperRecorded {
     pub answer: Answer,

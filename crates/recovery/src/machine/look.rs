@@ -230,7 +230,8 @@ impl Machine {
         let kept =
             (self.rounds.keeper_looks.answers.values()).flat_map(|one| &one.word.statement.fence);
         let ballots = fences.map(|it| it.ballot).chain(kept.map(|it| it.ballot));
-        self.sources.ballot = Ballot::above(ballots, self.plan.attempt);
+        self.sources.ballot =
+            Ballot::above(ballots, self.plan.attempt).for_runner(self.is_unattended());
         if self.is_unattended() {
             self.fence_all_keepers();
             return Ok(Phase::Mandate);

@@ -8,22 +8,32 @@
 //! witness of the log that has it. Where no release tells them apart, one is taken, and whatever follows
 //! their parting may be lost.
 //!
-//! Only the service key vouches for a release. So this is for operators alone: a thief of that key could
-//! otherwise sign one, and have the keepers drop the last payments in a recovery of his own.
+//! Only the service key vouches for a release. A thief of that key gives a rival block to two keepers that
+//! lag, and calls it released. A recovery that hears those and one other would drop the last payments, and
+//! say that nothing is lost. So where operators must sign, a keeper is *wary*: its log gives way only to a
+//! point that a keeper has itself *witnessed* on a majority. And all of this is for operators alone.
 
 use kedge_store::ReplicaId;
 use kedge_trust::{Checkpoint, Fingerprint, Hash, Seqno};
 
 use super::answer::{End, Tally};
 use super::recovery::{Choice, Grounds, PossibleLoss, Report, Reports, choose, furthest_first};
-use crate::safeguards::Safeguard::{DeadBranchesPartFromARelease, LossBeginsWhereBranchesPart};
+use crate::safeguards::Safeguard::{
+    DeadBranchesPartFromARelease, LossBeginsWhereBranchesPart, OnlyKeepersProveABranchDead,
+};
 
-/// A report says that a point is released, or that its log lacks one, by a mark among what it `holds`: that
-/// point, with its root behind such a tag. They are no fields of their own, since keepers of 0.5.0 must
-/// read, sign and store the same bytes.
+/// A report says that a point is released or witnessed, or that its log lacks one, by a mark among what it
+/// `holds`: that point, with its root behind such a tag. They are no fields of their own, since keepers of
+/// 0.5.0 must read, sign and store the same bytes.
 type Tag = [u8; 12];
 const RELEASED: Tag = [0xff; 12];
 const LACKED: Tag = [0xfe; 12];
+const WITNESSED: Tag = [0xfd; 12];
+/// The mark of a wary keeper.
+const WARY: Checkpoint = Checkpoint {
+    seqno: Seqno(0),
+    root: Hash([0xfd; 32]),
+};
 
 fn mark(tag: Tag, point: Checkpoint) -> Checkpoint {
     let mut root = [0; 32];
@@ -40,6 +50,12 @@ impl Report {
         self.holds.extend([point, mark(RELEASED, point)]);
     }
 
+    /// Says that its keeper is wary, and how far it has seen its log [settled](super::settled).
+    pub fn note_witnessed(&mut self, point: Option<Checkpoint>) {
+        let marks = point.into_iter().flat_map(|it| [it, mark(WITNESSED, it)]);
+        self.holds.extend(marks.chain([WARY]));
+    }
+
     /// Says that its log has another root at the seqno of `point`.
     pub fn note_lack(&mut self, point: Checkpoint) {
         self.holds.insert(mark(LACKED, point));
@@ -52,7 +68,7 @@ impl Report {
     /// The points that its log is known to hold, in order.
     pub fn points(&self) -> impl DoubleEndedIterator<Item = Checkpoint> {
         let is_mark = |it: &Checkpoint| {
-            [RELEASED, LACKED]
+            [RELEASED, LACKED, WITNESSED]
                 .iter()
                 .any(|tag| it.root.0.starts_with(tag))
         };
@@ -67,18 +83,24 @@ impl Report {
         self.points().any(|own| own == *point)
     }
 
-    fn released(&self) -> Option<Checkpoint> {
-        (self.points()).rfind(|it| self.holds.contains(&mark(RELEASED, *it)))
+    fn marked(&self, tag: Tag) -> Option<Checkpoint> {
+        (self.points()).rfind(|it| self.holds.contains(&mark(tag, *it)))
     }
 
-    /// Whether nothing in this log was released that `other` lacks, by what that one shows to be released.
+    /// Whether nothing in this log was released that `other` lacks.
     fn is_overtaken_by(&self, other: &Self) -> bool {
+        let is_wary = self.holds.contains(&WARY) && OnlyKeepersProveABranchDead.is_kept();
+        self.gives_way(other, WITNESSED) || !is_wary && self.gives_way(other, RELEASED)
+    }
+
+    /// The same, if the marks with this `tag` are believed.
+    fn gives_way(&self, other: &Self, tag: Tag) -> bool {
         let parts_from = |release: Checkpoint| {
             self.answer.is_within(|end| end.seqno <= release.seqno)
                 || self.has_noted_lack(release)
                 || !DeadBranchesPartFromARelease.is_kept()
         };
-        other.released().is_some_and(parts_from) && self.released().iter().all(|it| other.has(it))
+        other.marked(tag).is_some_and(parts_from) && self.marked(tag).iter().all(|it| other.has(it))
     }
 
     /// The last seqno up to which the two logs are known to be the same.
@@ -91,7 +113,7 @@ impl Report {
 }
 
 /// As [`choose`], but rival branches do not stop it. If one must be taken with a possible loss, it is that
-/// of the keeper `preferred`, or else the one that most keepers hold.
+/// of the keeper `preferred`, or else the one that is said to be released, or else the one that most keepers hold.
 pub fn choose_by_hand(
     identity: Fingerprint,
     reports: &Reports,
@@ -133,13 +155,15 @@ pub fn choose_by_hand(
             has_rivals: true,
             loss_after: rivals.iter().map(|(_, it)| it.parting_from(report)).min(),
         };
-        Some((witnesses.len(), choice))
+        let is_said_dead = (rivals.iter())
+            .any(|(_, it)| !it.has(&end.checkpoint()) && report.gives_way(it, RELEASED));
+        Some(((!is_said_dead, witnesses.len()), choice))
     };
     let alive = || logs.iter().filter(|log| !is_dead(log));
     let proven = alive().find_map(|log| take(log, false));
     let likeliest = || {
         let branches = alive().rev().filter_map(|log| take(log, true));
-        branches.max_by_key(|(count, choice)| (Some(choice.holder) == preferred, *count))
+        branches.max_by_key(|(odds, choice)| (Some(choice.holder) == preferred, *odds))
     };
     (proven.or_else(likeliest).map(|(_, choice)| choice)).ok_or(PossibleLoss::Conflict)
 }

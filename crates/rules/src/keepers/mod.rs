@@ -12,6 +12,7 @@
 //! seqno. Wherever a log does not hold a keeper's end, that keeper is as good as silent. Keepers are
 //! named as replicas are, by [`ReplicaId::of`](kedge_store::ReplicaId::of) their keys.
 
+mod accepting;
 mod answer;
 mod branches;
 mod ending;
@@ -27,6 +28,7 @@ pub mod unattended;
 pub mod verdict;
 mod waking;
 
+pub use accepting::{Accepting, needs_acceptances};
 pub use answer::{Answer, End, Lead, Start, Starts, Tally};
 pub use branches::choose_by_hand;
 pub use ending::{Authority, Ending, Fenced, LONGEST_JUMP, NotFenced};

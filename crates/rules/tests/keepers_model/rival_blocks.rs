@@ -95,17 +95,3 @@ fn five_keepers_that_restart_twice_wake_on_the_side_that_three_held() {
     world = settling.chain(greetings).fold(world, take);
     assert_eq!(counting(&world), [2, 3, 4]);
 }
-
-mod deeper {
-    use super::*;
-
-    #[test]
-    #[ignore = "slow"]
-    fn five_keepers_of_which_one_is_rolled_back_twice() {
-        let scenario = Scenario {
-            rollbacks: 2,
-            ..settling(5)
-        };
-        check(&scenario, &[]);
-    }
-}

@@ -7,14 +7,15 @@ use kedge_books::{Directory, Proposal};
 use kedge_local::changes_in;
 use kedge_protocol::Refusal;
 use kedge_protocol::statements::certificate_hash;
-use kedge_protocol::steps::{KeeperGrounds, KeptSuccessor};
+use kedge_protocol::steps::{Acceptance, KeeperGrounds, KeptSuccessor};
 use kedge_rules::approvals::{self, Subject};
+use kedge_rules::fence::Ballot;
 use kedge_rules::keepers::{self, Choice, End, Grounds, Reports};
 use kedge_rules::opening::Opening;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, ReplicaId};
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::{Anchor, Code, Fingerprint, Hash, RecoveryPlan, Term};
+use kedge_trust::{Anchor, Code, Fingerprint, Hash, RecoveryPlan, Signed, Term};
 
 use crate::keeper::following::is_automatic;
 use crate::keeper::{Held, Keeper};
@@ -134,6 +135,24 @@ pub fn choice_behind(held: &Held, successor: &KeptSuccessor) -> Result<Choice, R
         Some(_) => Err(invalid("another successor may be final")),
         None => Ok(chosen.choice),
     }
+}
+
+/// Refuses unless as many keepers have accepted that successor under that ballot as must record it.
+pub fn check_accepted(
+    choice: &Choice,
+    (ballot, successor): (Ballot, Hash),
+    acceptances: &[Signed<Acceptance>],
+) -> Result<(), Refusal> {
+    let answers = acceptances.iter().take(MOST_WORDS).filter_map(|word| {
+        let said = &word.statement;
+        let signer = ReplicaId::of(&word.signatures.first()?.signer(said)?);
+        ((said.answer.keeper, said.ballot, said.successor) == (signer, ballot, successor))
+            .then(|| said.answer.clone())
+    });
+    choice.is_final(answers).then_some(()).ok_or_else(|| {
+        let message = "too few keepers have accepted that successor";
+        Refusal::new(Code::Interrupted, message)
+    })
 }
 
 /// Refuses `successor` unless it is what the `plan`, the `choice` and the `directory` at its end allow.

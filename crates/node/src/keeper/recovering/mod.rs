@@ -1,7 +1,7 @@
 //! A keeper's answers to a recovery's steps.
 //!
 //! ```text
-//! look -> fence -> prepare: execute the chosen log -> record, and sign -> deliver: go on
+//! look -> fence -> prepare: execute the chosen log -> accept, for a node -> record, and sign -> deliver: go on
 //! ```
 //!
 //! Invariant: a keeper takes nothing on the command's word. It judges the approvals by its own
@@ -20,8 +20,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kedge_protocol::steps::{
-    AskVacancy, CheckSealed, Deliver, Enlist, KeeperFence, KeeperLook, KeeperPrepare, KeeperRecord,
-    KeeperWithdraw, SealedHistory, SignedWithdraw, Vitals, Watch,
+    AcceptedRecord, AskVacancy, CheckSealed, Deliver, Enlist, KeeperAccept, KeeperFence,
+    KeeperLook, KeeperPrepare, KeeperRecord, KeeperWithdraw, SealedHistory, SignedWithdraw, Vitals,
+    Watch,
 };
 use kedge_protocol::{RecoveryStep, Refusal, Reply, Request};
 use kedge_rules::keepers::NotFenced;
@@ -216,7 +217,13 @@ impl Keeper {
                 KeeperPrepare::reply(self.prepare(runner, identity, &step.0).await)
             }
             RecoveryStep::KeeperRecord(step) => {
-                KeeperRecord::reply(self.record(runner, identity, step).await)
+                KeeperRecord::reply(self.record(runner, identity, step, &[]).await)
+            }
+            RecoveryStep::KeeperAccept(step) => {
+                KeeperAccept::reply(self.accept_successor(runner, identity, step))
+            }
+            RecoveryStep::AcceptedRecord(AcceptedRecord { step, acceptances }) => {
+                AcceptedRecord::reply(self.record(runner, identity, step, &acceptances).await)
             }
             RecoveryStep::KeeperWithdraw(step) => {
                 KeeperWithdraw::reply(self.withdraw(runner, identity, (step, None)).await)

@@ -12,12 +12,14 @@ use futures::stream::FuturesUnordered;
 use kedge_books::{Directory, Member};
 use kedge_local::{Goal, Loaded};
 use kedge_protocol::Refusal;
-use kedge_protocol::steps::{KeeperGrounds, KeeperRecord, KeeperRecorded};
+use kedge_protocol::steps::{
+    Acceptance, KeeperAccept, KeeperGrounds, KeeperRecord, KeeperRecorded,
+};
 use kedge_restore::{Finished, FirstSegment, Options};
-use kedge_rules::keepers::{Choice, End};
+use kedge_rules::keepers::{Choice, End, needs_acceptances};
 use kedge_store::Tail;
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Chain, Code, Fingerprint, Lineage, Pins, Route};
+use kedge_trust::{Anchor, Chain, Code, Fingerprint, Lineage, Pins, Route, Signed};
 use tokio::time::sleep;
 
 use super::judging::{self, Chosen};
@@ -66,6 +68,24 @@ impl Keeper {
         (self.reach(&mut slot, (choice, has_rivals), grounds).await).map(drop)
     }
 
+    pub(super) fn accept_successor(
+        &self,
+        runner: Runner,
+        identity: Fingerprint,
+        KeeperAccept { ballot, successor }: KeeperAccept,
+    ) -> Result<Signed<Acceptance>, Refusal> {
+        if self.runner().map(Runner::Node) != Some(runner) {
+            return Err(Refusal::superseded());
+        }
+        let answer = (self.note.accept(identity, ballot, successor)).map_err(refusal_of)?;
+        let acceptance = Acceptance {
+            ballot,
+            successor,
+            answer,
+        };
+        Ok(Signed::by(&self.host.setup.own_key, acceptance))
+    }
+
     /// An earlier attempt's successor may be final, and goes first. It is judged like a new one, by the
     /// grounds of that attempt. The signature leaves this keeper only once the record is durable.
     pub(super) async fn record(
@@ -73,6 +93,7 @@ impl Keeper {
         runner: Runner,
         identity: Fingerprint,
         KeeperRecord { grounds, successor }: KeeperRecord,
+        acceptances: &[Signed<Acceptance>],
     ) -> Result<KeeperRecorded, Refusal> {
         let mut slot = self.recovering.ended.lock().await;
         let Chosen {
@@ -115,6 +136,10 @@ impl Keeper {
             false => self.approved_plan((&held, &directory), (first.end, true), approval)?,
         };
         judging::check_successor(&directory, &first, plan, &successor)?;
+        // The format is checked as the opening is stored.
+        if needs_acceptances(runner.is_automatic(), successor.opening.head.format) {
+            judging::check_accepted(&choice, (ballot, successor.hash()), acceptances)?;
+        }
         let ended = slot.take().expect("the chosen log was reached");
         let (stored, ended) = self.store(ended, &anchor, successor.opening.clone()).await;
         *slot = Some(ended);

@@ -160,6 +160,9 @@ impl Keeper {
             holds,
         };
         held.tell_branches_apart(&mut report, end, &lacks);
+        if directory.operators_must_sign() {
+            report.note_witnessed(self.witnessed(held).filter(|it| it.seqno <= end.seqno));
+        }
         let lists = directory.lineage().keeper_lists_of(&ledger.identity);
         let listed = lists.iter().rev().flat_map(|list| &list.keepers);
         let listed = listed.filter(|one| keepers.contains(&ReplicaId::of(&one.key)));

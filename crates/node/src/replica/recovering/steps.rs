@@ -150,6 +150,8 @@ impl Replica {
             | RecoveryStep::KeeperPrepare(_)
             | RecoveryStep::KeeperWithdraw(_)
             | RecoveryStep::SignedWithdraw(_)
+            | RecoveryStep::KeeperAccept(_)
+            | RecoveryStep::AcceptedRecord(_)
             | RecoveryStep::KeeperRecord(_) => done(Err(Refusal::new(
                 Code::BadRequest,
                 "this node is no keeper",

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use kedge_books::Member;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{
-    Deliver, KeeperFence, KeeperGrounds, KeeperPrepare, KeeperRecord, KeptSuccessor,
+    AcceptedRecord, Deliver, KeeperAccept, KeeperFence, KeeperGrounds, KeeperPrepare, KeeperRecord,
+    KeptSuccessor,
 };
-use kedge_rules::keepers::Grounds;
+use kedge_rules::keepers::{Grounds, needs_acceptances};
 use kedge_trust::{Code, Lineage, Signed};
 
 use super::Kept;
@@ -98,12 +99,43 @@ impl Machine {
             grounds: self.keeper_grounds(kept),
             successor: successor.clone(),
         };
-        self.ask_keepers(
-            Topic::KeeperRecord,
-            kept.reports.keys().copied().collect(),
-            step,
-        );
+        let ids = kept.reports.keys().copied().collect();
+        if needs_acceptances(self.is_unattended(), successor.opening.head.format) {
+            let (ballot, successor) = (self.sources.ballot, successor.hash());
+            self.ask_keepers(Topic::KeeperAccept, ids, KeeperAccept { ballot, successor });
+            return Ok(Phase::KeeperAccept(concluding, step.into()));
+        }
+        self.ask_keepers(Topic::KeeperRecord, ids, step);
         Ok(Phase::KeeperRecord(concluding, successor.into()))
+    }
+
+    pub(in crate::machine) fn await_acceptances(
+        &mut self,
+        concluding: Arc<Concluding>,
+        step: &KeeperRecord,
+    ) -> Step {
+        let kept = (concluding.fenced.choice.kept()).expect("keepers were asked");
+        let round = &self.rounds.keeper_acceptances;
+        let answers = round.answers.values().map(|it| it.statement.answer.clone());
+        if kept.choice.is_final(answers) {
+            let accepted = AcceptedRecord {
+                step: step.clone(),
+                acceptances: round.answers.values().cloned().collect(),
+            };
+            let ids = kept.reports.keys().copied().collect();
+            self.ask_keepers(Topic::KeeperRecord, ids, accepted);
+            return Ok(Phase::KeeperRecord(
+                concluding,
+                step.successor.clone().into(),
+            ));
+        }
+        round.check_not_outbid()?;
+        require(!round.pending.iter().any(|id| self.is_live(id)))?;
+        let message = format!(
+            "too few keepers have accepted the new identity. Nothing is lost.\n{}",
+            self.reasons_of(round, kept.reports.keys())
+        );
+        Err(Stop::Again(Refusal::new(Code::TooFewKeepers, message)))
     }
 
     pub(in crate::machine) fn record_on_keepers(
@@ -124,13 +156,7 @@ impl Machine {
         {
             return self.begin_publication(concluding, Some(lineage));
         }
-        if round
-            .refused(Obstacle::Outbid)
-            .or(round.refused(Obstacle::Replaced))
-            .is_some()
-        {
-            return Err(Refusal::superseded().into());
-        }
+        round.check_not_outbid()?;
         let message = format!(
             "too few keepers have recorded the new identity. Nothing is lost.\n{}\nRun the same \
              command again",

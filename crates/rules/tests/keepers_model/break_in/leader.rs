@@ -3,7 +3,7 @@
 //! Waking is left to the other searches: here a keeper that restarts counts at once, and one that was
 //! emptied does when it holds the ends of a majority.
 
-use kedge_rules::keepers::{Answer, Disk, PossibleLoss, Report, Reports, choose};
+use kedge_rules::keepers::{Answer, Disk, Report, Reports, choose_by_hand};
 use stateright::{Model, Property};
 
 use super::{Searchable, breaks, holds, is_majority, listed, majorities};
@@ -13,8 +13,8 @@ use crate::world::id;
 
 const NOTHING_FORGED: &str = "nothing stands that its author did not sign";
 const NOTHING_DOUBLED: &str = "no payment stands twice";
-const NOTHING_LOST: &str =
-    "what was released is kept, or its loss is recorded and is no older than the break-in";
+const NOTHING_LOST: &str = "what was released is kept, or its loss is recorded";
+const LOSS_IS_NEW: &str = "no possible loss is older than the break-in";
 const OPERATORS_RECOVER: &str = "any majority that counts lets the operators recover";
 
 /// A signed order, and the same one at another time.
@@ -34,9 +34,8 @@ enum Guard {
     /// One that could not look ids up says from where, and that mark goes with each copy. Whoever
     /// can look them up judges that part, and a recovery ends each log before a block that fails.
     MarksUncheckedIds,
-    /// The leader hands on a majority's signed answers with its next message. They travel with each
-    /// copy, and a recovery cuts every log that contradicts them.
-    KeepsProofsOfRelease,
+    /// A keeper's log gives way only to what a keeper has seen a majority hold. He calls every block released.
+    IsWaryOfReleases,
 }
 
 #[derive(Debug)]
@@ -48,6 +47,9 @@ struct Leader {
     blocks: usize,
     /// Whether one keeper may be emptied.
     may_empty: bool,
+    /// He breaks in before the keepers have greeted each other about the last payment. They do so at any time.
+    is_sudden: bool,
+    excuses_old_losses: bool,
     left_out: Option<Guard>,
 }
 
@@ -61,8 +63,8 @@ struct Keeper {
     /// How far some keeper has looked the ids up.
     checked: Log,
     is_empty: bool,
-    /// Of the release of [`PAYMENT`].
-    has_proof: bool,
+    /// How far it has seen a majority hold its log.
+    witnessed: Log,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -79,6 +81,7 @@ enum Step {
     Judge(usize),
     Crash(usize),
     Empty(usize),
+    Witness(usize),
     Copy { to: usize, from: usize },
     CopyFromReplica(usize, Block),
 }
@@ -144,6 +147,18 @@ impl Leader {
         early.map_or(keeper.held, |block| keeper.held.then(block))
     }
 
+    fn witness(&self, world: &mut World, at: usize) {
+        let holds = |it: &Keeper, part: Log| !it.is_empty && it.held.holds(part);
+        let is_settled =
+            |part: &Log| is_majority(self.keepers, |it| holds(&world.keepers[it], *part));
+        let (own, before) = (world.keepers[at].held, world.keepers[at].witnessed);
+        let further = own
+            .prefixes()
+            .find(is_settled)
+            .filter(|it| it.holds(before));
+        world.keepers[at].witnessed = further.unwrap_or(before);
+    }
+
     /// For each majority that counts, what operators who hear it may get, whichever branch they take.
     fn recoveries<'a>(&'a self, world: &'a World) -> impl Iterator<Item = Vec<Recovered>> + 'a {
         let all_count = |heard: &Vec<usize>| heard.iter().all(|&it| !world.keepers[it].is_empty);
@@ -152,12 +167,9 @@ impl Leader {
 
     fn recover(&self, world: &World, heard: &[usize]) -> Vec<Recovered> {
         let can_judge = heard.iter().any(|&it| !world.keepers[it].is_blind);
-        let has_proof = heard.iter().any(|&it| world.keepers[it].has_proof);
         let log_of = |at: usize| {
             let keeper = &world.keepers[at];
-            if has_proof && !keeper.held.agrees_with(before_the_break_in()) {
-                Log::GENESIS
-            } else if can_judge && keeper.checked != keeper.held {
+            if can_judge && keeper.checked != keeper.held {
                 without_repeats(keeper.held, keeper.checked)
             } else {
                 self.shown(keeper)
@@ -179,33 +191,46 @@ impl Leader {
                 listed(self.keepers),
                 log.prefixes().map(Log::checkpoint).collect(),
             );
-            (
-                id(at),
-                Report {
-                    answer,
-                    keepers,
-                    holds,
-                },
-            )
+            let mut report = Report {
+                answer,
+                keepers,
+                holds,
+            };
+            let asked = heard.iter().flat_map(|&it| log_of(it).prefixes());
+            for point in asked.filter(|it| !it.agrees_with(log) && length(*it) <= length(log)) {
+                report.note_lack(point.checkpoint());
+            }
+            // He tells only the keepers with his own branch of a release.
+            let is_his = !log.holds(before_the_break_in());
+            report.note_release(if is_his { log } else { Log::GENESIS }.checkpoint());
+            if self.has(Guard::IsWaryOfReleases) {
+                let witnessed = Some(world.keepers[at].witnessed).filter(|it| log.holds(*it));
+                report.note_witnessed(
+                    witnessed
+                        .filter(|it| *it != Log::EMPTY)
+                        .map(Log::checkpoint),
+                );
+            }
+            (id(at), report)
         };
         let reports = Reports::from_iter(heard.iter().map(report));
-        match choose(Log::GENESIS.identity(), &reports, false) {
-            Ok(choice) => vec![Recovered {
-                log: Log::with_root(choice.end.root),
-                loss_after: None,
-            }],
-            Err(PossibleLoss::Conflict) => {
-                let logs = Vec::from_iter(heard.iter().map(|&it| log_of(it)));
-                let is_undisputed = |part: &Log| logs.iter().all(|it| it.agrees_with(*part));
-                let is_tip = |log: &&Log| logs.iter().all(|it| it == *log || !it.holds(**log));
-                let take = |&log: &Log| Recovered {
-                    log,
-                    loss_after: log.prefixes().find(is_undisputed),
-                };
-                logs.iter().filter(is_tip).map(take).collect()
-            }
-            Err(PossibleLoss::TooFew { .. }) => Vec::new(),
-        }
+        let take = |&at: &usize| {
+            let choice =
+                choose_by_hand(Log::GENESIS.identity(), &reports, false, Some(id(at))).ok()?;
+            let log = Log::with_root(choice.end.root);
+            let up_to = |seqno| log.prefixes().find(|it| it.checkpoint().seqno <= seqno);
+            Some(Recovered {
+                log,
+                loss_after: choice.loss_after.map(|it| up_to(it).unwrap_or(Log::EMPTY)),
+            })
+        };
+        let is_tip = |at: &&usize| {
+            let own = log_of(**at);
+            let goes_first =
+                |it: &usize| log_of(*it).holds(own) && (log_of(*it) != own || it < *at);
+            !heard.iter().any(goes_first)
+        };
+        heard.iter().filter(is_tip).filter_map(take).collect()
     }
 
     fn every_recovery(&self, world: &World, is_right: impl Fn(Recovered) -> bool) -> bool {
@@ -229,14 +254,13 @@ impl Model for Leader {
                 } else {
                     Log::GENESIS
                 };
-                let has_proof = holds && self.has(Guard::KeepsProofsOfRelease);
                 Keeper {
                     is_blind: at < self.blind,
                     held,
                     synced: None,
                     checked: held,
                     is_empty: false,
-                    has_proof,
+                    witnessed: if self.is_sudden { Log::GENESIS } else { held },
                 }
             };
             let keepers = (0..self.keepers).map(keeper).collect();
@@ -265,6 +289,7 @@ impl Model for Leader {
                 steps.extend([Step::Judge(at), Step::Crash(at)]);
             } else {
                 steps.extend(world.may_empty.then_some(Step::Empty(at)));
+                steps.extend(self.is_sudden.then_some(Step::Witness(at)));
                 // A keeper judges before it takes more, so one keeper's verdict at a time is general.
                 let is_awaited = world.keepers.iter().any(|it| it.synced.is_some());
                 if !is_awaited && length(keeper.held) < length(before_the_break_in()) + self.blocks
@@ -296,12 +321,12 @@ impl Model for Leader {
                 next.may_empty = false;
                 let keeper = &mut next.keepers[at];
                 (keeper.held, keeper.checked, keeper.is_empty) = (Log::EMPTY, Log::EMPTY, true);
-                keeper.has_proof = false;
+                keeper.witnessed = Log::EMPTY;
             }
+            Step::Witness(at) => self.witness(&mut next, at),
             Step::Copy { to, from } => {
                 let (keeper, source) = (&mut next.keepers[to], &world.keepers[from]);
                 (to != from && source.held.holds(keeper.held)).then_some(())?;
-                keeper.has_proof |= source.has_proof;
                 self.take(keeper, source.held, source.checked);
             }
             Step::CopyFromReplica(at, block) => {
@@ -317,12 +342,11 @@ impl Model for Leader {
         let is_held =
             |by: &dyn Fn(Log) -> bool| is_majority(self.keepers, |it| logs[it].is_some_and(by));
         if let Some(at) = next.keepers.iter().position(|it| it.is_empty) {
-            let (own, all) = (&next.keepers[at], &next.keepers);
-            let has_all_of = |it: usize| {
-                logs[it].is_some_and(|log| own.held.holds(log))
-                    && own.has_proof >= all[it].has_proof
-            };
-            next.keepers[at].is_empty = !is_majority(self.keepers, has_all_of);
+            let own = next.keepers[at].held;
+            if is_held(&|log| own.holds(log)) {
+                next.keepers[at].is_empty = false;
+                self.witness(&mut next, at);
+            }
         }
         for log in logs.iter().flatten().flat_map(|it| it.prefixes()) {
             let is_true = !has(log, FORGED) && !log.prefixes().any(is_repeat);
@@ -338,7 +362,7 @@ impl Model for Leader {
                 it.checked.end(),
                 it.synced,
                 it.is_empty,
-                it.has_proof,
+                it.witnessed.end(),
             )
         });
         Some(next)
@@ -355,8 +379,13 @@ impl Model for Leader {
             Property::always(NOTHING_LOST, |model: &Self, world: &World| {
                 model.every_recovery(world, |it| match it.loss_after {
                     None => it.log.holds(world.released),
-                    Some(after) => it.log.holds(after) && after.holds(before_the_break_in()),
+                    Some(after) => it.log.holds(after) && (after.agrees_with(world.released)),
                 })
+            }),
+            Property::always(LOSS_IS_NEW, |model: &Self, world| {
+                let is_new = |after: Log| after.holds(before_the_break_in());
+                model.excuses_old_losses
+                    || model.every_recovery(world, |it| it.loss_after.is_none_or(is_new))
             }),
             Property::always(OPERATORS_RECOVER, |model: &Self, world| {
                 model.recoveries(world).all(|it| !it.is_empty())
@@ -378,6 +407,8 @@ fn leader(keepers: usize, blind: usize, left_out: Option<Guard>) -> Leader {
         blind,
         blocks,
         may_empty: keepers == 3,
+        is_sudden: false,
+        excuses_old_losses: false,
         left_out,
     }
 }
@@ -413,11 +444,28 @@ fn one_keeper_that_cannot_look_ids_up_lets_a_resend_in_unless_the_others_judge_i
     breaks(leader(5, 3, None), NOTHING_DOUBLED);
 }
 
-/// This is also the case of the last block before a break-in, whose proof no keeper has yet.
+fn sudden(keepers: usize, left_out: Option<Guard>) -> Leader {
+    Leader {
+        is_sudden: true,
+        excuses_old_losses: true,
+        may_empty: false,
+        ..leader(keepers, 0, left_out)
+    }
+}
+
 #[test]
-fn with_no_proof_of_a_release_a_rival_on_the_keepers_that_lag_can_undo_it() {
-    breaks(
-        leader(5, 0, Some(Guard::KeepsProofsOfRelease)),
-        NOTHING_LOST,
-    );
+fn a_rival_on_the_keepers_that_lag_never_undoes_the_last_payment_unadmitted() {
+    holds(sudden(3, None));
+    holds(sudden(5, None));
+    breaks(sudden(5, Some(Guard::IsWaryOfReleases)), NOTHING_LOST);
+}
+
+/// No rule can help it. The keepers that are heard would be the same if the rival had been acknowledged.
+#[test]
+fn a_possible_loss_takes_in_a_payment_that_no_keeper_has_witnessed() {
+    let strict = Leader {
+        excuses_old_losses: false,
+        ..sudden(5, None)
+    };
+    breaks(strict, LOSS_IS_NEW);
 }

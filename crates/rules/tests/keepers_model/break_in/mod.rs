@@ -1,8 +1,8 @@
 //! Models of a break-in. The intruder has every replica and spare and the service key, and no key of
 //! a bank's, an operator's or a keeper's.
 //!
-//! Fences, majorities and the choice of a log are the product's. Each `Guard` is a check that keepers
-//! do not make yet: the tests show that all of them together keep the promises, and that each is needed.
+//! Fences, acceptances, majorities and the choice of a log are the product's. Each `Guard` is a check of
+//! the keepers': the tests show that all of them together keep the promises, and that each is needed.
 //!
 //! The keepers are sorted after each step, so a keeper's number in a trace is its place at that moment.
 

@@ -1,13 +1,17 @@
-//! The intruder runs unattended recoveries, and lies. Operators then recover through any majority.
+//! The intruder runs unattended recoveries, and lies. Operators may run one beside him, and then recover
+//! through any majority.
 //!
 //! A keeper takes ballots in order, and a step depends only on answers under its own ballot. So every
 //! run can be reordered ballot by ballot, and only the present ballot's answers are kept.
 
 use kedge_rules::fence::{Ballot, Fence, adopted};
+use kedge_rules::keepers::{Accepting, Standing};
+use kedge_trust::{Epoch, Fingerprint};
 use stateright::{Model, Property};
 
 use super::{Searchable, breaks, holds, is_majority, majorities};
 use crate::scenario::GOAL;
+use crate::world::{By, id};
 
 const ONE_SUCCESSOR: &str = "banks are led to one successor";
 const OPERATORS_GO_ON: &str = "operators can go on, and from that successor";
@@ -20,8 +24,12 @@ enum Guard {
     /// A keeper stores a successor and signs it only if a majority have *accepted* it under this
     /// ballot. Each accepts one.
     SignsWhatAMajorityAccepted,
-    /// Signatures under different ballots do not add up. This one is the product's.
+    /// Signatures under different ballots do not add up.
     SignaturesNameTheirBallot,
+    /// A keeper that restarts accepts nothing under the fence that it finds.
+    RestartsUseTheBallotUp,
+    /// Nothing is accepted under a ballot of the operators'.
+    OperatorsHaveTheirOwnBallots,
 }
 
 #[derive(Debug)]
@@ -31,30 +39,71 @@ struct Runner {
     left_out: Option<Guard>,
     /// Nobody goes on from reports whose highest ballot has two successors.
     refuses_ties: bool,
+    /// Whether any ballot may be one of the operators', which he copies.
+    has_operators: bool,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 struct Keeper {
     fence: Fence<Successor>,
-    /// The fence that it reported under this ballot.
+    /// The fence that it reported to him under this ballot.
     report: Option<Fence<Successor>>,
-    accepted: Option<Successor>,
+    /// The same for the operators. It then takes no step of his.
+    told: Option<Fence<Successor>>,
+    accepting: Accepting<Successor>,
+    /// Its acceptances under this ballot, which he keeps.
+    accepted: [bool; 2],
     /// The signatures that still add up.
     signed: [bool; 2],
+}
+
+fn unfenced() -> Standing<Successor, By> {
+    Standing::empty(id(0), Fingerprint([0; 32]), Epoch(0))
+}
+
+impl Keeper {
+    /// As it meets a new ballot.
+    fn with(record: Option<(Ballot, Successor)>, signed: [bool; 2]) -> Self {
+        Self {
+            fence: Fence {
+                ballot: Ballot::default(),
+                record,
+            },
+            report: None,
+            told: None,
+            accepting: Accepting::above(&unfenced()),
+            accepted: [false; 2],
+            signed,
+        }
+    }
+
+    /// If he has fenced it, and no operator since.
+    fn standing(&self) -> Option<Standing<Successor, By>> {
+        let mut standing = unfenced();
+        standing.fence(self.fence.ballot, By::Silence).ok()?;
+        (self.report.is_some() && self.told.is_none()).then_some(standing)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 struct World {
     ballot: Ballot,
     keepers: Vec<Keeper>,
-    /// Whether the intruder has signatures enough to lead a bank there.
+    is_the_operators: bool,
+    /// What they record under it.
+    chosen: Option<Successor>,
+    /// Whether there are signatures enough to lead a bank there.
     is_signed: [bool; 2],
 }
 
 #[derive(Debug, Clone, PartialEq)]
 enum Step {
-    NextBallot,
+    NextBallot { is_the_operators: bool },
     Fence(usize),
+    Restart(usize),
+    OperatorsFence(usize),
+    OperatorsChoose(Successor),
+    OperatorsRecord(usize),
     Accept(usize, Successor),
     Record(usize, Successor),
 }
@@ -77,13 +126,26 @@ impl Runner {
         }
     }
 
-    /// Whether the intruder has a majority of reports that allow `successor`.
-    fn can_justify(&self, world: &World, successor: Successor) -> bool {
+    /// Whether a majority of these reports allows `successor`.
+    fn can_justify(
+        &self,
+        world: &World,
+        successor: Successor,
+        report: fn(&Keeper) -> Option<&Fence<Successor>>,
+    ) -> bool {
         majorities(self.keepers).any(|heard| {
-            let reports = heard.iter().map(|&it| world.keepers[it].report.as_ref());
+            let reports = heard.iter().map(|&it| report(&world.keepers[it]));
             (reports.collect::<Option<Vec<_>>>())
                 .is_some_and(|it| self.choices(&it).contains(&successor))
         })
+    }
+
+    fn record(&self, world: &mut World, at: usize, successor: Successor) -> Option<()> {
+        let (keeper, place) = (&mut world.keepers[at], usize::from(successor));
+        keeper.fence.record(world.ballot, successor).ok()?;
+        keeper.signed[place] = true;
+        world.is_signed[place] |= is_majority(self.keepers, |it| world.keepers[it].signed[place]);
+        Some(())
     }
 
     fn operators_go_on(&self, world: &World) -> bool {
@@ -105,21 +167,33 @@ impl Model for Runner {
     fn init_states(&self) -> Vec<World> {
         vec![World {
             ballot: Ballot::above([], 0),
-            keepers: vec![Keeper::default(); self.keepers],
+            keepers: vec![Keeper::with(None, [false; 2]); self.keepers],
+            is_the_operators: false,
+            chosen: None,
             is_signed: [false; 2],
         }]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
-        steps.extend((world.ballot.round < self.ballots).then_some(Step::NextBallot));
-        steps.extend((0..self.keepers).map(Step::Fence));
-        for successor in SUCCESSORS
-            .into_iter()
-            .filter(|&it| self.can_justify(world, it))
-        {
-            let has_accepted = |it: usize| world.keepers[it].accepted == Some(successor);
+        if world.ballot.round < self.ballots {
+            let kinds = [false, self.has_operators].into_iter();
+            steps.extend(kinds.map(|is_the_operators| Step::NextBallot { is_the_operators }));
+        }
+        for at in 0..self.keepers {
+            steps.extend([Step::Fence(at), Step::Restart(at)]);
+            if world.is_the_operators {
+                steps.extend([Step::OperatorsFence(at), Step::OperatorsRecord(at)]);
+            }
+        }
+        for successor in SUCCESSORS {
+            if world.chosen.is_none() && self.can_justify(world, successor, |it| it.told.as_ref()) {
+                steps.push(Step::OperatorsChoose(successor));
+            }
+            let has_accepted = |it: usize| world.keepers[it].accepted[usize::from(successor)];
             let must_accept = self.has(Guard::SignsWhatAMajorityAccepted);
-            if !must_accept || is_majority(self.keepers, has_accepted) {
+            if self.can_justify(world, successor, |it| it.report.as_ref())
+                && (!must_accept || is_majority(self.keepers, has_accepted))
+            {
                 steps.extend((0..self.keepers).map(|it| Step::Record(it, successor)));
             }
             if must_accept {
@@ -131,34 +205,48 @@ impl Model for Runner {
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
         let mut next = world.clone();
         match step {
-            Step::NextBallot => {
-                next.ballot = Ballot::above([world.ballot], 0);
+            // The operators withdraw, so that he can go on.
+            Step::NextBallot { is_the_operators } => {
+                let is_apart = is_the_operators && self.has(Guard::OperatorsHaveTheirOwnBallots);
+                next.ballot = Ballot::above([world.ballot], 0).for_runner(!is_apart);
+                (next.is_the_operators, next.chosen) = (is_the_operators, None);
+                let add_up = !self.has(Guard::SignaturesNameTheirBallot);
                 for keeper in &mut next.keepers {
-                    (keeper.report, keeper.accepted) = (None, None);
-                    keeper.fence.ballot = Ballot::default();
-                    if self.has(Guard::SignaturesNameTheirBallot) {
-                        keeper.signed = [false; 2];
-                    }
+                    *keeper =
+                        Keeper::with(keeper.fence.record, keeper.signed.map(|it| it && add_up));
                 }
             }
-            Step::Fence(at) => {
+            Step::Restart(at) => {
                 let keeper = &mut next.keepers[at];
+                keeper.accepting = match self.has(Guard::RestartsUseTheBallotUp) {
+                    true => Accepting::above(&keeper.standing()?),
+                    false => Accepting::above(&unfenced()),
+                };
+            }
+            Step::OperatorsFence(at) => {
+                let keeper = &mut next.keepers[at];
+                keeper.fence.raise(world.ballot).ok()?;
+                keeper.told.get_or_insert_with(|| keeper.fence.clone());
+            }
+            Step::OperatorsChoose(successor) => next.chosen = Some(successor),
+            Step::OperatorsRecord(at) => {
+                world.keepers[at].told.as_ref()?;
+                self.record(&mut next, at, world.chosen?)?;
+            }
+            Step::Fence(at) => {
+                let keeper = Some(&mut next.keepers[at]).filter(|it| it.told.is_none())?;
                 keeper.fence.raise(world.ballot).ok()?;
                 keeper.report.get_or_insert_with(|| keeper.fence.clone());
             }
             Step::Accept(at, successor) => {
                 let keeper = &mut next.keepers[at];
-                keeper.report.as_ref()?;
-                keeper.accepted.get_or_insert(successor);
+                let standing = keeper.standing()?;
+                (keeper.accepting.accept(&standing, world.ballot, successor)).ok()?;
+                keeper.accepted[usize::from(successor)] = true;
             }
             Step::Record(at, successor) => {
-                let keeper = &mut next.keepers[at];
-                keeper.report.as_ref()?;
-                keeper.fence.record(world.ballot, successor).ok()?;
-                let place = usize::from(successor);
-                keeper.signed[place] = true;
-                next.is_signed[place] |=
-                    is_majority(self.keepers, |it| next.keepers[it].signed[place]);
+                world.keepers[at].standing()?;
+                self.record(&mut next, at, successor)?;
             }
         }
         // Keepers differ only in their state.
@@ -167,6 +255,9 @@ impl Model for Runner {
             (
                 record(&it.fence),
                 it.report.as_ref().map(record),
+                it.told.as_ref().map(record),
+                it.standing()
+                    .is_some_and(|own| it.accepting == Accepting::above(&own)),
                 it.accepted,
                 it.signed,
             )
@@ -193,15 +284,37 @@ fn runner(keepers: usize, ballots: u64, left_out: Option<Guard>) -> Runner {
         ballots,
         left_out,
         refuses_ties: false,
+        has_operators: false,
     }
 }
 
 #[test]
 fn a_lying_runner_gets_one_successor_signed_at_most_and_cannot_block_the_operators() {
     holds(runner(3, 4, None));
+    holds(runner(5, 2, None));
+    for guard in [
+        Guard::SignaturesNameTheirBallot,
+        Guard::RestartsUseTheBallotUp,
+    ] {
+        breaks(runner(3, 4, Some(guard)), ONE_SUCCESSOR);
+    }
+}
+
+#[test]
+#[ignore = "slow"]
+fn deeper_a_lying_runner_has_three_ballots_among_five_keepers() {
     holds(runner(5, 3, None));
+}
+
+#[test]
+fn a_lying_runner_gains_nothing_by_copying_the_operators_ballot() {
+    let beside_operators = |left_out| Runner {
+        has_operators: true,
+        ..runner(3, 3, left_out)
+    };
+    holds(beside_operators(None));
     breaks(
-        runner(3, 4, Some(Guard::SignaturesNameTheirBallot)),
+        beside_operators(Some(Guard::OperatorsHaveTheirOwnBallots)),
         ONE_SUCCESSOR,
     );
 }

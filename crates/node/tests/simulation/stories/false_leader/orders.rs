@@ -367,12 +367,12 @@ fn whatever_he_tries_while_keepers_crash_the_operators_recover_all_and_nothing_o
 
 impl World {
     /// Recovers through the first three keepers, which hold rival blocks. Gives the last seqno that the
-    /// successor says to be safe.
-    fn recovers_beside_his_rivals(&mut self, floor: Option<Checkpoint>) -> Seqno {
+    /// successor says to be safe, unless the recovery asked nothing.
+    fn recovers_beside_his_rivals(&mut self, floor: Option<Checkpoint>) -> Option<Seqno> {
         self.keepers[3..].iter_mut().for_each(Machine::lose_power);
         self.wipe_all();
         self.net.heal();
-        assert_eq!(self.recover(|_| {}).unwrap_err().code, Code::TooFewKeepers);
+        assert_eq!(self.recover(|_| {}).err()?.code, Code::TooFewKeepers);
         let recovered = self.recover(|plan| {
             plan.attestation.accept_loss_after = Some(Seqno(0));
             plan.floor = floor;
@@ -389,7 +389,7 @@ impl World {
         let Some(Completeness::LossAccepted { after, .. }) = admitted else {
             panic!("no loss is admitted: {admitted:?}");
         };
-        after
+        Some(after)
     }
 }
 
@@ -410,15 +410,16 @@ fn rival_blocks_cost_a_possible_loss_from_the_break_in() {
         }
         assert_eq!(
             world.recovers_beside_his_rivals(None),
-            intruder.executor.tip()
+            Some(intruder.executor.tip())
         );
     });
 }
 
-/// He even says that his branch is released. The two others that hold the true one are down.
+/// He even says that his branch is released. The two others that hold the true one are down, and the third
+/// may have restarted since.
 #[test]
-fn rival_blocks_on_keepers_that_lag_are_admitted_and_a_banks_checkpoint_picks_the_true_branch() {
-    for_seeds(0..3, |seed| {
+fn rival_blocks_on_keepers_that_lag_lose_nothing_that_a_keeper_has_seen_a_majority_hold() {
+    for_seeds(0..4, |seed| {
         let mut world = paying_plainly(seed);
         world.until_acknowledged(60);
         world.come_to_rest();
@@ -429,45 +430,47 @@ fn rival_blocks_on_keepers_that_lag_are_admitted_and_a_banks_checkpoint_picks_th
         world.banks.resume();
         world.until_acknowledged(5);
         world.come_to_rest();
-        world.run_for(2 * SECOND);
-        let (mut intruder, truth) = (
-            Intruder::follows(&mut world, 0),
-            Intruder::follows(&mut world, 2),
-        );
+        world.run_for(8 * SECOND);
+        let mut intruder = Intruder::follows(&mut world, 0);
         world.machines.iter_mut().for_each(Machine::kill);
         world.net.heal();
         world.block(&world.keeper_keys(0..2), &world.keeper_keys(2..5));
-        let parting = intruder.executor.tip();
         for round in 0..20 {
             let order = intruder.signed_by_the_bank(pay(id(&format!("rival {round}")), 1));
             intruder.books(&mut world, &[0, 1], order);
         }
-        let floor = Checkpoint::of(truth.executor.state().frontier());
-        assert!(world.recovers_beside_his_rivals(Some(floor)) <= parting);
+        world.keepers[3..].iter_mut().for_each(Machine::lose_power);
+        let restarts = seed % 2 == 1;
+        if restarts {
+            world.keepers[2].lose_power();
+            world.keepers[2].start();
+        }
+        world.wipe_all();
+        world.net.heal();
+        let recovered = world.recover(|plan| plan.attestation.disks_intact = restarts);
+        assert!(recovered.is_ok(), "{recovered:?}\n{}", world.describe());
+        world.audit();
     });
 }
 
-/// A known issue. Three keepers hold a payment, so it is acknowledged, and he breaks in before they are told.
+/// Three keepers hold a payment, so it is acknowledged. He breaks in, and two of them fail, before the third
+/// has heard of the others. A bank's checkpoint then picks the true branch.
 #[test]
-#[should_panic(expected = "the last payment is dropped with no loss admitted")]
 fn a_rival_that_he_calls_released_drops_no_payment_of_the_last_round_trip() {
-    let outcomes = for_seeds(0..1, |seed| {
+    holds_only_with(OnlyKeepersProveABranchDead, |seed| {
         let (mut world, mut intruder) = Intruder::breaks_into(paying_plainly(seed));
         world.block(&world.keeper_keys(0..2), &world.keeper_keys(2..5));
+        world.block(&world.keeper_keys(3..5), &world.keeper_keys(0..3));
+        let (mut truth, parting) = (intruder.clone(), intruder.executor.tip());
         let last = intruder.signed_by_the_bank(pay(id("last"), 1));
-        intruder.clone().books(&mut world, &FIVE[2..], last);
+        truth.books(&mut world, &FIVE[2..], last);
         for name in ["rival", "its release"] {
             let order = intruder.signed_by_the_bank(pay(id(name), 1));
             intruder.books(&mut world, &FIVE[..2], order);
         }
-        world.keepers[3..].iter_mut().for_each(Machine::lose_power);
-        world.wipe_all();
-        world.net.heal();
+        let floor = Checkpoint::of(truth.executor.state().frontier());
         let is_it = |it: &Transaction| it.payment().is_some_and(|it| it.id == Some(id("last")));
-        world.recover(|_| {}).is_err() || world.read_ledger(0).iter().any(is_it)
+        world.recovers_beside_his_rivals(Some(floor)) == Some(parting)
+            && world.read_ledger(0).iter().any(is_it)
     });
-    assert!(
-        outcomes[0],
-        "the last payment is dropped with no loss admitted"
-    );
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kedge_protocol::TypedCall;
 use kedge_protocol::keeper::{AwaitSilence, Plea, Probe};
+use kedge_protocol::steps::{AcceptedRecord, KeeperAccept};
 use kedge_trust::Silence;
 use rustix::process::Signal;
 
@@ -88,7 +89,7 @@ impl Intruder {
 }
 
 #[test]
-fn by_falling_silent_he_drops_no_payment_and_lists_no_node_of_his_own() {
+fn by_falling_silent_he_drops_no_payment_lists_no_node_and_gets_no_rival_successor() {
     let (intruder, witness) = Intruder::of("--recover-after 3s");
     let (keepers, identity) = (intruder.cluster.keepers(), intruder.anchor.fingerprint());
     let probe = Probe.under(identity);
@@ -108,7 +109,7 @@ fn by_falling_silent_he_drops_no_payment_and_lists_no_node_of_his_own() {
         is_automatic: true,
         ..intruder.mint(log, FIVE, changes.to_vec())
     };
-    let (mut false_ones, whole) = intruder.on_hold(|| {
+    let (mut false_ones, [whole, rival]) = intruder.on_hold(|| {
         let name = keepers[0].name.clone();
         let changes = [
             Change::AddSpare(his),
@@ -117,15 +118,20 @@ fn by_falling_silent_he_drops_no_payment_and_lists_no_node_of_his_own() {
         ];
         let mut false_ones = Vec::from(changes.map(|change| mint(ahead, &[change])));
         false_ones.push(mint(behind, &[]));
-        let whole = mint(ahead, &[]);
+        let sound = [(); 2].map(|()| mint(ahead, &[]));
         intruder.cluster.replicas().iter().for_each(Node::kill);
-        (false_ones, whole)
+        (false_ones, sound)
     });
     false_ones.push(KeptSuccessor {
         is_automatic: false,
         ..whole.clone()
     });
 
+    for keeper in &keepers {
+        eventually("it counts", || {
+            (intruder.as_replica(keeper, &probe).ok()?.counts).then_some(())
+        });
+    }
     let silences = intruder.silences();
     let by_him = |key| Signed::by(key, silences[0].statement.clone());
     let keys = intruder.own_keys();
@@ -154,7 +160,38 @@ fn by_falling_silent_he_drops_no_payment_and_lists_no_node_of_his_own() {
     let step = intruder.forged_record(&reports, false_ones.last().unwrap());
     let forged = intruder.as_replica(&keepers[2], &step.under(identity));
     assert_eq!(forged.err(), Some(Code::OpeningInvalid));
-    assert_eq!(record(&keepers[0], &whole), Ok(()));
+
+    // He has three keepers accept one sound successor, and wants a rival on the other two.
+    let accept = |keeper, successor| {
+        let successor = intruder.recording(&reports, successor).successor.hash();
+        let step = KeeperAccept {
+            ballot: BALLOT,
+            successor,
+        };
+        intruder.as_replica(keeper, &step.under(identity))
+    };
+    let record_by = |keeper, successor, acceptances: &[_]| {
+        let step = AcceptedRecord {
+            step: intruder.recording(&reports, successor),
+            acceptances: acceptances.to_vec(),
+        };
+        intruder.as_replica(keeper, &step.under(identity)).map(drop)
+    };
+    let most = Vec::from_iter(keepers[..3].iter().map(|it| accept(it, &whole).unwrap()));
+    let mut few = Vec::from_iter(keepers[3..].iter().map(|it| accept(it, &rival).unwrap()));
+    assert_eq!(accept(&keepers[2], &rival).err(), Some(Code::Interrupted));
+    let mut said = most[2].statement.clone();
+    said.successor = few[0].statement.successor;
+    few.extend([most[2].clone(), few[0].clone(), Signed::by(&keys[0], said)]);
+    assert_eq!(record(&keepers[4], &rival), Err(Code::Interrupted));
+    assert_eq!(record_by(&keepers[4], &rival, &few), Err(Code::Interrupted));
+    assert_eq!(record_by(&keepers[0], &whole, &most), Ok(()));
+
+    // Nor does a keeper forget by restarting.
+    keepers[2].kill();
+    intruder.cluster.start(&keepers[2..3]);
+    fence(&keepers[2], &ends);
+    assert_eq!(accept(&keepers[2], &rival).err(), Some(Code::Interrupted));
 
     intruder.fence(&keepers[1], None, &[]).unwrap();
     assert_eq!(record(&keepers[1], &whole), Err(Code::NotApproved));
