@@ -3,7 +3,7 @@
 **Problem.** An intruder with root on every replica and spare can write any payment, and a recovery keeps it. The aim is that operators can always recover
 through the keepers; that nothing then stands which its author did not sign, and nothing twice; and that all which was acknowledged before the break-in is there.
 The plan for that had one review on paper. Before any format is fixed, three models tried it: `crates/rules/tests/keepers_model/break_in`. They call the
-product's fences, majorities and choice of a log. [Some of the checks below](keepers-judge.md) have been built since.
+product's fences, majorities and choice of a log. [Some of the checks below](keepers-judge.md) have been built since, and [two of them otherwise](witnesses-and-acceptances.md).
 
 ## The plan was wrong or silent in four places
 

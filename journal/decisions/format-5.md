@@ -92,7 +92,7 @@ The archive's place is not in the ledger. The plan was a change with its URL, wh
 
 [The format's page](../../docs/formats/orders.md#the-services-own-leaves) has what a judge demands of each, and kind 18.
 
-**Proofs of release are not built, and need no bytes in the ledger.** A keeper would sign `["application/kedge.held.v1", identity, seqno, root, [[keeper, round, attempt], ...]]` with each answer that counts. The leader would hand a majority's on with its next message.
+**Proofs of release and acceptances need no bytes in the ledger.** [Keepers witness releases themselves](witnesses-and-acceptances.md), and `keeper-proofs` has a field for that. A node's successor needs acceptances if its opening's head is in format 5.
 
 **The gate.** The leader upgrades once every voter, spare and listed keeper has said that it can write format 5. Heads, summaries and deltas get the digit 5, with format 4's layouts and the additions below.
 

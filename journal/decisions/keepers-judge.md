@@ -34,7 +34,7 @@ with a block under way: keepers that wait now count as not at work, so `recover_
 - **Evidence and runs' roots** are refused only if the keeper has made its own, and that differs. It cannot wait for its own: after a restart or a merge it may never have it.
 - **`reopened`, rosters and the leader's `snapshot_every`** pass as before, since a leader of 0.5.0 writes them. Only a segment's bounds are enforced.
 - **A snapshot** for a keeper's own log may still come from a replica or the archive, if no keeper gives one.
-- **A rival block** on the keepers that lag is not cut, since there are no proofs of release yet.
+- **A rival block** on the keepers that lag is not cut. [Where operators must sign, a recovery sees through it](witnesses-and-acceptances.md).
 
 ## Cost
 

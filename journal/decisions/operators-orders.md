@@ -41,8 +41,8 @@ The upgrade does not, so a plan from before a revocation under 0.4.0 stays a kno
 
 ## Not built
 
+Proofs of release and the round of acceptances were on this list. [Both holes are closed now](witnesses-and-acceptances.md).
+
 | what | so |
 | --- | --- |
-| Proofs of release | Rival blocks on keepers that lag can date a possible loss before the break-in. A keeper that had heard of the release keeps that from being silent, and `--floor` picks the true branch. The last round trip is not covered |
-| The round of acceptances before a keeper signs a successor | With `recover_after`, a lying runner can get two successors signed |
 | Keepers' signatures on an opening's evidence for cuts before their own open segments | With `recover_after`, he can record false digests for an old cut. No recovery through keepers takes a state from them, since each keeper compares the digests at the end |

@@ -18,4 +18,4 @@ The logs cannot decide it. Perhaps y was acknowledged. Or x was, by 1 to 3, and 
 
 **What no rule can mend.** Two keepers hold x, two hold y, and the fifth holds neither and has restarted. It may have confirmed either, and been put back to an image from the same start. That takes `--disks-intact`, or an accepted loss. If the fifth has kept running, neither was released, but the four still wait for that recovery: none of them may drop a block on one keeper's word.
 
-**Checked by** the model, with three keepers and an image from any moment: 1.4 million states in three searches. It takes all replies at one moment; that late replies are safe is argued from the start numbers, as for setting a branch aside. Five keepers are a scripted run of the model, a story of the simulation, and `field/keepers/test_rival_tails.py`.
+**Checked by** the model, with three keepers and an image from any moment: 1.4 million states in three searches. It takes all replies at one moment; that late replies are safe is argued from the start numbers, as for setting a branch aside. A search with five keepers and two rollbacks never finished, so it showed nothing, and was deleted. Five keepers are a scripted run of the model, a story of the simulation, and `field/keepers/test_rival_tails.py`.
