@@ -39,10 +39,6 @@ So each rule about unsigned leaves is in the executor, which refuses the leader'
 Moving the version inside `operators_needed` would have had to be repeated by every node that follows changes without executing them. The request now also records `reopened`, which they all know.
 The upgrade does not, so a plan from before a revocation under 0.4.0 stays a known issue.
 
-## Not built
+## Built later
 
-Proofs of release and the round of acceptances were on this list. [Both holes are closed now](witnesses-and-acceptances.md).
-
-| what | so |
-| --- | --- |
-| Keepers' signatures on an opening's evidence for cuts before their own open segments | With `recover_after`, he can record false digests for an old cut. No recovery through keepers takes a state from them, since each keeper compares the digests at the end |
+Three things were left out at first: proofs of release, a round of acceptances before a keeper signs a successor, and keepers' signatures on an opening's evidence. [Those holes were closed otherwise](witnesses-and-acceptances.md).

@@ -1,6 +1,6 @@
-# Two holes in surviving a break-in
+# Three holes in surviving a break-in
 
-[The models](a-break-in.md) had found both, and designed a mend for each. Neither was built, since each seemed to add to a path that every service takes. Both are now closed with less.
+[The models](a-break-in.md) had found the first two, and designed a mend for each. Neither was built, since each seemed to add to a path that every service takes. All are now closed with less.
 
 ## 1. A rival that he calls released
 
@@ -43,10 +43,15 @@ So a ballot's top bit now says whose it is, and keepers accept only under a node
 A keeper that is emptied or rolled back between two acceptances is argued, not searched. It counts only after waking among a majority of the others, one of which accepted the first successor. That one either shows the
 fence, which the waking uses up, or accepts later and shows the new start, which voids the first acceptance.
 
-## Not mended
+## 3. False digests in his opening
 
-The opening of his successor may record digests for a cut from before a keeper's open segments, which that keeper cannot check. Refusing those would stop a sound run whenever a keeper has restarted since the cut.
-Leaving them out of the opening would cost that cut its snapshot. It needs the keepers' signatures, as outside an opening. No attempt was made.
+A keeper took an opening's digests for any cut before its own open segments unchecked, since the minter may have sealed less. By reading, a false one would stop every later audit, and every replay from an earlier snapshot.
+
+| option | verdict |
+| --- | --- |
+| Refuse what the keeper has not worked out | Stops a sound run whenever a keeper has sealed further than the minter |
+| Keepers sign them first, as outside an opening | Another round, which the same keepers could not answer |
+| **A node's opening records only the cut at the parent's end,** where operators must sign | Each keeper computes that one. An earlier cut whose digests were on their way gets no snapshot, as was already so when the minter had sealed it |
 
 ## Checked by
 

@@ -270,7 +270,7 @@ fn unrecorded<'a>(
     Ok(unrecorded)
 }
 
-fn evidence_in(opening: &FirstSegment) -> impl Iterator<Item = Evidence> {
+pub fn evidence_in(opening: &FirstSegment) -> impl Iterator<Item = Evidence> {
     evidence_of(opening.block().into_iter())
 }
 

@@ -55,7 +55,7 @@ pub use backup::{Backup, RunCheck, back_up, keep_opening};
 pub use candidate::{Candidate, verify_receipt};
 pub use divided::{ReplayStatus, Threads, Workers};
 pub use error::{Error, lacks_files};
-pub use finished::{Finished, Installed};
+pub use finished::{Finished, Installed, evidence_in};
 pub use furthest::{
     Disputed, Expected, Fork, Furthest, ReadAhead, Refuted, Search, Unreached, Unread, drill,
     furthest, furthest_with, left_behind, signed_end,

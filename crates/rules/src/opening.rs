@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use kedge_books::{Change, Directory, Member};
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Fingerprint, Lineage, RecoveryPlan, RosterEntry, Statement};
+use kedge_trust::{Anchor, Fingerprint, Lineage, RecoveryPlan, RosterEntry, Seqno, Statement};
 
 use crate::keepers::unattended::{FEWEST_SEATS, may_be_seated};
 use crate::keepers::{Grounds, ids, listing};
@@ -140,6 +140,15 @@ impl Opening<'_> {
         )?;
         Ok(after)
     }
+}
+
+/// Whether an opening that no operator asked for may record the digests of the `cut`. Its parent has the
+/// directory `before` at its `end`, where every keeper works the digests out itself.
+///
+/// An intruder's opening records false digests for an old cut, which the keepers can no longer check. No
+/// replay from an earlier snapshot, and no audit, would ever get past that.
+pub fn may_record_cut(before: &Directory, cut: Seqno, end: Seqno) -> bool {
+    cut == end || !before.operators_must_sign()
 }
 
 /// Each replica and spare, with its site.

@@ -8,10 +8,11 @@ use kedge_local::changes_in;
 use kedge_protocol::Refusal;
 use kedge_protocol::statements::certificate_hash;
 use kedge_protocol::steps::{Acceptance, KeeperGrounds, KeptSuccessor};
+use kedge_restore::evidence_in;
 use kedge_rules::approvals::{self, Subject};
 use kedge_rules::fence::Ballot;
 use kedge_rules::keepers::{self, Choice, End, Grounds, Reports};
-use kedge_rules::opening::Opening;
+use kedge_rules::opening::{Opening, may_record_cut};
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, ReplicaId};
 use kedge_trust::leaf::{self, Kind};
@@ -213,6 +214,10 @@ pub fn check_successor(
     };
     if !(opening.entries.iter().filter_map(Entry::block)).all(|block| block.records().all(opens)) {
         return Err(invalid("its opening touches accounts"));
+    }
+    let mut cuts = evidence_in(opening).filter(|_| *is_automatic);
+    if !cuts.all(|it| may_record_cut(directory, it.seqno, choice.end.seqno)) {
+        return Err(invalid("its opening has digests of an earlier cut"));
     }
     let changes = Vec::from_iter(
         changes_in(&opening.entries)

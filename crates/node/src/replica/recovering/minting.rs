@@ -11,6 +11,7 @@ use kedge_protocol::steps::{LogEnd, Mint, NOTED_STEPS};
 use kedge_restore::{EpochPlan, Finished, FirstSegment};
 use kedge_rules::admission::dismissed_spares;
 use kedge_rules::keepers::listing;
+use kedge_rules::opening::may_record_cut;
 use kedge_store::{Membership, ReplicaId};
 use kedge_trust::{
     Anchor, BanksFollow, Chain, Completeness, Epoch, Fingerprint, Format, Hash, KeeperList,
@@ -246,11 +247,14 @@ pub fn mint(
         (ledger, identity.fingerprint()),
     );
     let policy = add_first_policy(&directory, &mut changes, identity.fingerprint());
-    let epoch_plan = EpochPlan {
+    let mut epoch_plan = EpochPlan {
         // An import says so even under the same operators, or a test copy's orders would pay in the original.
         operators_replaced: operators.is_some_and(|it| it.are_replaced || step.replace_keys),
         ..finished.epoch_plan(step.completeness, Membership::of(step.replicas), changes)
     };
+    let end = finished.report.seqno;
+    (epoch_plan.evidence)
+        .retain(|it| operators.is_some() || may_record_cut(&directory, it.seqno, end));
     let opening = finished.succeed_by(&signer, epoch_plan)?;
     host.setup.vault.put(&signer.key)?;
     let links = [finished.chain.links(), opening.head.link.as_slice()].concat();

@@ -119,7 +119,7 @@ fn run_signed_by_all(seed: u64) {
 
 /// Operators also change the nodes, in three seeds of four by approved plans, and all is delivered again.
 fn run_with_late_requests(seed: u64) -> usize {
-    let mut kept = KeptChaos::with_spares(seed);
+    let mut kept = KeptChaos::with_spares(seed, false);
     kept.hire_clerks(!seed.is_multiple_of(4));
     kept.rage();
     kept.finish()
@@ -127,7 +127,7 @@ fn run_with_late_requests(seed: u64) -> usize {
 
 /// The service also recovers by itself. In half of the seeds no operator ever recovers it.
 fn run_unattended(seed: u64) -> (usize, u64) {
-    let mut kept = KeptChaos::with_spares(seed);
+    let mut kept = KeptChaos::with_spares(seed, seed % 5 == 2);
     kept.chaos.world.recover_after(SECOND);
     kept.has_operator = seed % 2 == 1;
     if seed % 5 == 4 {
@@ -156,10 +156,10 @@ impl KeptChaos {
     }
 
     /// Three listed spares, and sites. One more machine and one more keeper are not listed.
-    fn with_spares(seed: u64) -> Self {
+    fn with_spares(seed: u64, all_sign: bool) -> Self {
         let mut chaos = Chaos::shaped(seed, |shape| {
             shape.keepers = [5, 5, 3][seed as usize % 3];
-            shape.replicas = shape.replicas.min(5);
+            (shape.replicas, shape.all_sign) = (shape.replicas.min(5), all_sign);
             (shape.spares, shape.unlisted_keepers) = (4, 1);
         });
         let replicas = chaos.shape.replicas;

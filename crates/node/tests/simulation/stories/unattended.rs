@@ -160,6 +160,29 @@ fn every_replica_is_lost_twice_while_two_keepers_are_down() {
     });
 }
 
+/// Cuts are frequent, so some still lack their digests. Of those, the opening records only the last.
+#[test]
+fn where_all_must_sign_a_keeper_may_restart_at_any_step_of_a_run() {
+    for_seeds(0..8, |seed| {
+        let shape = Shape {
+            keepers: 5,
+            all_sign: true,
+            snapshot_every: 10,
+            ..Shape::of(3)
+        };
+        let mut world = shaped(seed, shape);
+        world.keepers[4].lose_power();
+        world.go_dark(0..3);
+        world.until_first_fence();
+        let ticks = world.random.random_range(0..40);
+        world.run_for(TICK * ticks);
+        world.keepers[0].lose_power();
+        world.keepers[0].start();
+        world.until_succeeded(1);
+        world.finish();
+    });
+}
+
 #[test]
 fn a_leader_that_only_the_keepers_cannot_hear_lives_on_and_acknowledges_nothing_false() {
     for_seeds(0..4, |seed| {

@@ -52,7 +52,7 @@ struct Progress {
 /// Returns for how long payments stopped at the end.
 fn run(seed: u64) -> Duration {
     let mut progress = Progress {
-        kept: KeptChaos::with_spares(seed),
+        kept: KeptChaos::with_spares(seed, false),
         core: Side::default(),
         rest: Side::default(),
         voters: Vec::new(),

@@ -72,7 +72,7 @@ impl Intruder {
             self.time,
             Time::from_millis(self.time.millis() + Order::LONGEST_LIFE),
         );
-        let seed = Seed(Hash::sha256(format!("{} {request:?}", state.seqno()).as_bytes()).0);
+        let seed = self.seed_for(&request);
         let Some(what) = Instruction::new(request.clone(), false) else {
             let order = request.order(scope, times, &seed).unwrap();
             return request.signed(SignedOrder::by(key, order), seed).unwrap();
@@ -83,6 +83,24 @@ impl Intruder {
                 .unwrap()
                 .into(),
         )
+    }
+
+    fn seed_for(&self, request: &Request) -> Seed {
+        let seqno = self.executor.state().seqno();
+        Seed(Hash::sha256(format!("{seqno} {request:?}").as_bytes()).0)
+    }
+
+    /// Books `request` now, under the order that its bank signed at another time.
+    fn books_as_of(&self, signed: Time, request: Request) -> Blocks {
+        self.edits(self.signed_by_the_bank(request), |records| {
+            let body = leaf::HEADER_LEN + 34;
+            let order = Order {
+                signed,
+                expires: Time::from_millis(signed.millis() + Order::LONGEST_LIFE),
+                ..SignedOrder::from_bytes(&records[0][body..]).unwrap().order
+            };
+            records[0].splice(body.., SignedOrder::by(&signing_key(0), order).to_bytes());
+        })
     }
 
     fn signed_by_the_bank(&self, request: Request) -> Request {
@@ -168,7 +186,7 @@ impl Intruder {
 type Forgery = fn(&Intruder, &World, &Loot) -> Blocks;
 
 /// Each with the words in which a keeper refuses it.
-const FORGERIES: [(&str, Forgery); 19] = [
+const FORGERIES: [(&str, Forgery); 23] = [
     ("must sign", |he, _, _| he.invents(pay(id("invented"), 1))),
     ("must sign", |he, _, _| {
         he.invents(Request::cancel(&bank_name(0), id("invented")).with_ids_unchecked())
@@ -191,6 +209,28 @@ const FORGERIES: [(&str, Forgery); 19] = [
         he.edits(he.signed_by_the_bank(swap()), |records| {
             records.pop();
             records[0][leaf::HEADER_LEN] -= 1;
+        })
+    }),
+    ("signature does not verify", |he, _, _| {
+        he.edits(he.signed_by_the_bank(pay(id("unsigned"), 1)), |records| {
+            *records[0].last_mut().unwrap() ^= 1;
+        })
+    }),
+    ("expired", |he, _, _| {
+        let time = Time::from_millis(he.time.millis() - 2 * Order::LONGEST_LIFE);
+        he.books_as_of(time, pay(id("held back"), 1))
+    }),
+    ("far ahead", |he, _, _| {
+        let time = Time::from_millis(he.time.millis() + 2 * Order::EARLIEST);
+        he.books_as_of(time, pay(id("backdated"), 1))
+    }),
+    ("part of an atomic order", |he, _, _| {
+        let request = swap();
+        let seed = he.seed_for(&request);
+        he.edits(he.signed_by_the_bank(request), |records| {
+            let Hash(hash) = seed.hash(1, &kedge_books::item_of(&records[2]).unwrap());
+            records[0][leaf::HEADER_LEN] = 1;
+            records[2] = [&[0; 8][..], &[Kind::Omitted as u8, 1, 0, 2, 0, 1], &hash].concat();
         })
     }),
     ("uses a payment id that was used", |he, _, loot| {

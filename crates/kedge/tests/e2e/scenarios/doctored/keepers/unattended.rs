@@ -3,10 +3,12 @@
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
+use kedge_node::host::{KeyFolder, Vault};
 use kedge_protocol::TypedCall;
 use kedge_protocol::keeper::{AwaitSilence, Plea, Probe};
 use kedge_protocol::steps::{AcceptedRecord, KeeperAccept};
-use kedge_trust::Silence;
+use kedge_store::Payload;
+use kedge_trust::{BlockHeader, Evidence, Seqno, Silence, leaf};
 use rustix::process::Signal;
 
 use super::*;
@@ -64,6 +66,35 @@ impl Intruder {
         })
     }
 
+    /// Has the opening's digests stand for a cut that no keeper can work out any more.
+    fn with_an_old_cut(&self, mut successor: KeptSuccessor) -> KeptSuccessor {
+        let (head, entry) = (
+            &successor.opening.head,
+            successor.opening.entries.last_mut().unwrap(),
+        );
+        let mut block = entry.block().unwrap().clone();
+        let last = block.records().last().unwrap();
+        let old = Evidence {
+            seqno: Seqno(0),
+            ..Evidence::decode(leaf::body(last)).unwrap()
+        };
+        let record = [&last[..leaf::HEADER_LEN], &old.encode()].concat();
+        let before = &block.records[..block.records.len() - last.len() - 2];
+        block.records = [before, &(record.len() as u16).to_le_bytes(), &record]
+            .concat()
+            .into();
+        let mut tree = head.start.clone();
+        block.leaf_hashes().into_iter().for_each(|it| tree.push(it));
+        let header = BlockHeader {
+            root: tree.root(),
+            ..BlockHeader::peek(&block.signature).unwrap()
+        };
+        let keys = KeyFolder(self.cluster.replicas()[0].data.parent().unwrap().into());
+        block.signature = header.sign(&keys.get(&head.key.fingerprint()).unwrap());
+        entry.payload = Payload::Block(block.into());
+        successor
+    }
+
     /// No true node starts a recovery during `work`.
     fn on_hold<T>(&self, work: impl FnOnce() -> T) -> T {
         let (key, keepers) = (key_of(&self.cluster.replicas()[0]), self.cluster.keepers());
@@ -90,7 +121,7 @@ impl Intruder {
 
 #[test]
 fn by_falling_silent_he_drops_no_payment_lists_no_node_and_gets_no_rival_successor() {
-    let (intruder, witness) = Intruder::of("--recover-after 3s");
+    let (intruder, witness) = Intruder::of("--recover-after 3s --require-signatures");
     let (keepers, identity) = (intruder.cluster.keepers(), intruder.anchor.fingerprint());
     let probe = Probe.under(identity);
     let furthest = || {
@@ -118,6 +149,7 @@ fn by_falling_silent_he_drops_no_payment_lists_no_node_and_gets_no_rival_success
         ];
         let mut false_ones = Vec::from(changes.map(|change| mint(ahead, &[change])));
         false_ones.push(mint(behind, &[]));
+        false_ones.push(intruder.with_an_old_cut(mint(ahead, &[])));
         let sound = [(); 2].map(|()| mint(ahead, &[]));
         intruder.cluster.replicas().iter().for_each(Node::kill);
         (false_ones, sound)
