@@ -17,6 +17,8 @@ A report gives that *witnessed* point as one more mark. A keeper in whose log op
 so its word still proves a release, at once. It is the log to be dropped that decides, since he could feed keepers that have lagged since before signatures were required.
 The service key's word still picks the branch that is offered with a loss, which is right after an honest clone.
 
+A first version let only the taken log's own report prove a rival dead. The model found a needless loss, where that keeper had just copied its log and another had the point. Now any report's point counts, if the taken log has it.
+
 The point is written to `keeper-proofs` only once it has stood still for a round, so a busy keeper writes nothing more.
 
 **What is left, and why no rule mends it.** Before keeper 3 has heard that 4 and 5 hold x, the recovery hears y, y, x. Now let y be the true payment, on 1, 2 and 4, and x the intruder's. The same three keepers

@@ -87,20 +87,22 @@ impl Report {
         (self.points()).rfind(|it| self.holds.contains(&mark(tag, *it)))
     }
 
-    /// Whether nothing in this log was released that `other` lacks.
-    fn is_overtaken_by(&self, other: &Self) -> bool {
+    /// Whether `other` shows that nothing in this log was released that the log `taken` lacks.
+    fn is_overtaken_by(&self, other: &Self, taken: &Self) -> bool {
         let is_wary = self.holds.contains(&WARY) && OnlyKeepersProveABranchDead.is_kept();
-        self.gives_way(other, WITNESSED) || !is_wary && self.gives_way(other, RELEASED)
+        self.gives_way(other, taken, WITNESSED)
+            || !is_wary && self.gives_way(other, taken, RELEASED)
     }
 
     /// The same, if the marks with this `tag` are believed.
-    fn gives_way(&self, other: &Self, tag: Tag) -> bool {
+    fn gives_way(&self, other: &Self, taken: &Self, tag: Tag) -> bool {
         let parts_from = |release: Checkpoint| {
             self.answer.is_within(|end| end.seqno <= release.seqno)
                 || self.has_noted_lack(release)
                 || !DeadBranchesPartFromARelease.is_kept()
         };
-        other.marked(tag).is_some_and(parts_from) && self.marked(tag).iter().all(|it| other.has(it))
+        (other.marked(tag)).is_some_and(|it| taken.has(&it) && parts_from(it))
+            && self.marked(tag).iter().all(|it| taken.has(it))
     }
 
     /// The last seqno up to which the two logs are known to be the same.
@@ -130,13 +132,16 @@ pub fn choose_by_hand(
     let id = |report: &Report| report.answer.keeper;
     let is_within = |(end, _): &(End, &Report), other: &Report| other.has(&end.checkpoint());
     let is_dead = |log: &(End, &Report)| {
-        (logs.iter()).any(|(_, other)| !is_within(log, other) && log.1.is_overtaken_by(other))
+        (logs.iter())
+            .any(|(_, other)| !is_within(log, other) && log.1.is_overtaken_by(other, other))
     };
 
     let take = |&(end, report): &(End, &Report), loses: bool| {
+        let is_overtaken =
+            |log: &Report| logs.iter().any(|(_, it)| log.is_overtaken_by(it, report));
         let (witnesses, mut rivals): (Vec<_>, Vec<_>) = (logs.iter())
             .filter(|(_, it)| report.keepers.contains(&id(it)))
-            .partition(|log| is_within(log, report) || log.1.is_overtaken_by(report));
+            .partition(|log| is_within(log, report) || is_overtaken(log.1));
         let heard = witnesses.iter().chain(rivals.iter().filter(|_| loses));
         let heard = Vec::from_iter(heard.map(|(_, it)| id(it)));
         rivals.retain(|_| loses);
@@ -156,7 +161,7 @@ pub fn choose_by_hand(
             loss_after: rivals.iter().map(|(_, it)| it.parting_from(report)).min(),
         };
         let is_said_dead = (rivals.iter())
-            .any(|(_, it)| !it.has(&end.checkpoint()) && report.gives_way(it, RELEASED));
+            .any(|(_, it)| !it.has(&end.checkpoint()) && report.gives_way(it, it, RELEASED));
         Some(((!is_said_dead, witnesses.len()), choice))
     };
     let alive = || logs.iter().filter(|log| !is_dead(log));

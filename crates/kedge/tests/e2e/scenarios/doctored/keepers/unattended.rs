@@ -123,11 +123,9 @@ impl Intruder {
 fn by_falling_silent_he_drops_no_payment_lists_no_node_and_gets_no_rival_successor() {
     let (intruder, witness) = Intruder::of("--recover-after 3s");
     let cluster = &intruder.cluster;
-    for node in cluster.replicas() {
-        eventually("the ledger is in format 5", || {
-            (cluster.status(&node)?["format"].as_u64()? >= 5).then_some(())
-        });
-    }
+    eventually("the ledger is in format 5", || {
+        (cluster.change("directory").ok()["storage_format"].as_u64()? >= 5).then_some(())
+    });
     cluster.change("policy --require-signatures operators").ok();
     let (keepers, identity) = (intruder.cluster.keepers(), intruder.anchor.fingerprint());
     let probe = Probe.under(identity);
