@@ -3,6 +3,8 @@
 //! Waking is left to the other searches: here a keeper that restarts counts at once, and one that was
 //! emptied does when it holds the ends of a majority.
 
+use std::cell::RefCell;
+
 use kedge_rules::keepers::{Answer, Disk, Report, Reports, choose_by_hand};
 use stateright::{Model, Property};
 
@@ -86,6 +88,7 @@ enum Step {
     CopyFromReplica(usize, Block),
 }
 
+#[derive(Clone)]
 struct Recovered {
     log: Log,
     /// Where the possible loss begins, if one is recorded.
@@ -160,9 +163,18 @@ impl Leader {
     }
 
     /// For each majority that counts, what operators who hear it may get, whichever branch they take.
-    fn recoveries<'a>(&'a self, world: &'a World) -> impl Iterator<Item = Vec<Recovered>> + 'a {
+    fn recoveries(&self, world: &World) -> impl Iterator<Item = Vec<Recovered>> + use<> {
+        thread_local! {
+            /// Every property asks about the same state in turn, and a search has a thread to itself.
+            static LAST: RefCell<Option<(World, Vec<Vec<Recovered>>)>> = const { RefCell::new(None) };
+        }
         let all_count = |heard: &Vec<usize>| heard.iter().all(|&it| !world.keepers[it].is_empty);
-        (majorities(self.keepers).filter(all_count)).map(|heard| self.recover(world, &heard))
+        let all = (majorities(self.keepers).filter(all_count)).map(|it| self.recover(world, &it));
+        LAST.with_borrow_mut(|last| {
+            last.take_if(|(known, _)| known != world);
+            let (_, found) = last.get_or_insert_with(|| (world.clone(), all.collect()));
+            found.clone().into_iter()
+        })
     }
 
     fn recover(&self, world: &World, heard: &[usize]) -> Vec<Recovered> {
