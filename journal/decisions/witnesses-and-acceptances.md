@@ -60,7 +60,8 @@ A keeper took an opening's digests for any cut before its own open segments unch
 | model | bounds | states |
 | --- | --- | --- |
 | lying leader, with the product's `choose_by_hand` | a break-in before any greeting; 3 keepers, and 5 | 5,084; 43,941 |
-| lying runner, with the product's `Accepting` and restarts | 3 keepers and 4 ballots; 5 and 2 | 53,710; 92,804 |
+| | a break-in after one; 3 keepers, 5, and 5 with one emptied (ignored by default) | 96,174; 199,131; 1,566,894 |
+| lying runner, with the product's `Accepting` and restarts | 3 keepers and 4 ballots; 5 and 2; 5 and 3 (ignored by default) | 53,710; 92,804; 1,070,668 |
 | | 3 keepers and 3 ballots, any of them the operators' | 51,538 |
 
 Each fails with any one of its rules left out. Two stories in `false_leader/orders.rs` have real keepers beside rivals, and `doctored/keepers/unattended.rs` asks keepers' processes for two successors.

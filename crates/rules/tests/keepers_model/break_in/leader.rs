@@ -439,7 +439,7 @@ fn a_lying_leader_forges_doubles_and_loses_nothing() {
 }
 
 #[test]
-#[ignore = "1.7 million states"]
+#[ignore = "1.6 million states"]
 fn deeper_a_lying_leader_beside_an_emptied_keeper_of_five() {
     holds(Leader {
         may_empty: true,

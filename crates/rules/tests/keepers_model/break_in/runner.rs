@@ -301,7 +301,7 @@ fn a_lying_runner_gets_one_successor_signed_at_most_and_cannot_block_the_operato
 }
 
 #[test]
-#[ignore = "slow"]
+#[ignore = "1.1 million states"]
 fn deeper_a_lying_runner_has_three_ballots_among_five_keepers() {
     holds(runner(5, 3, None));
 }
