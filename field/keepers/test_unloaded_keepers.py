@@ -10,6 +10,11 @@ from rigs.operators import CLEAN
 from rigs.service import KEEPERS, LONG, THREE, expect, open_segment, require, sealed_ends, within
 
 
+def await_sealing(service):
+    has_sealed = within(LONG, lambda: max(sealed_ends(service.data("keeper1")), default=0) > 1000)
+    require(has_sealed, "the keeper lags")
+
+
 @pytest.mark.parametrize("fault", ["last_entry", "head", "lost"])
 def test_a_damaged_open_segment_hides_no_sealed_one(site, fault):
     service = kept_service(site, snapshot_every=250)
@@ -18,10 +23,10 @@ def test_a_damaged_open_segment_hides_no_sealed_one(site, fault):
     service.pay(2000)
     service.pay(10)
     require(service.opens(), "a node lags")
+    await_sealing(service)
     service.kill()
     destroy(service, *THREE, *KEEPERS[1:])
     sealed, log = max(sealed_ends(service.data("keeper1"))), open_segment(service.data("keeper1"))
-    require(sealed > 1000, "the keeper lags")
     if fault == "lost":
         log.unlink()
     else:
@@ -43,8 +48,7 @@ def test_old_images_of_every_replica_hide_no_sealed_segment_of_its(site):
     put_back = machine_images(service, *THREE)
     require(service.opens(), "the service did not reopen")
     service.pay(2000)
-    has_sealed = within(LONG, lambda: max(sealed_ends(service.data("keeper1")), default=0) > 1000)
-    require(has_sealed, "the keeper lags")
+    await_sealing(service)
     service.kill()
     put_back()
     destroy(service, *KEEPERS[1:])
