@@ -1,6 +1,6 @@
 # What signed orders cost
 
-**The peak is level, but 30,000 single payments a second no longer run on one machine.** Each request has its own signature, and all twelve nodes check it.
+**The peak is level, but 30,000 single payments a second no longer run on one machine.** Each request has its own signature, and all twelve nodes check it. [Shared orders](../decisions/shared-orders.md) have since cured that for calls by id, and explain the other figures.
 
 07931fd3, which has neither signatures nor the business day, and 55141b24 were timed alternately, three times each, on one virtual machine with 32 cores of AMD EPYC. It ran seven replicas, five keepers and the banks, and five spares too at 30 ms. Ids were random. The later commit required every signature, by `--require-signatures` for `bench payments` and by default in `bench regions`. Every run passed its audit.
 The figures are of all 90 commits together. No closing was timed.
