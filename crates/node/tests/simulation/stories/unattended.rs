@@ -160,7 +160,7 @@ fn every_replica_is_lost_twice_while_two_keepers_are_down() {
     });
 }
 
-/// Cuts are frequent, so some still lack their digests. Of those, the opening records only the last.
+/// The last blocks are unreleased, so their cuts lack digests. Of those, the opening records only the last.
 #[test]
 fn where_all_must_sign_a_keeper_may_restart_at_any_step_of_a_run() {
     for_seeds(0..8, |seed| {
@@ -172,6 +172,8 @@ fn where_all_must_sign_a_keeper_may_restart_at_any_step_of_a_run() {
         };
         let mut world = shaped(seed, shape);
         world.keepers[4].lose_power();
+        world.block(&world.keeper_keys(0..4), &world.keys(&[0, 1, 2]));
+        world.run_for(SECOND / 4);
         world.go_dark(0..3);
         world.until_first_fence();
         let ticks = world.random.random_range(0..40);
