@@ -65,3 +65,6 @@ A keeper took an opening's digests for any cut before its own open segments unch
 | | 3 keepers and 3 ballots, any of them the operators' | 51,538 |
 
 Each fails with any one of its rules left out. Two stories in `false_leader/orders.rs` have real keepers beside rivals, and `doctored/keepers/unattended.rs` asks keepers' processes for two successors.
+
+**With one check undone.** A build that was not kept had a switch at each of 29 checks. Of the 21 that judge a block's orders, 19 made a test of `books/tests/books/orders` fail. The limit on an order's life has its test in `trust`.
+The other is made a second time when a change is executed. All 8 in this decision made a test fail. One did so only after its story was mended: in 70 seeds it had never left a cut without digests.
