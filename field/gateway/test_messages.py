@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from rigs.holds import add_payee, funds, in_format_5, pay, payment, statuses
+from rigs.holds import add_payee, funds, pay, payment, statuses
 from rigs.iso20022 import (
     AGENTS,
     BANK,
@@ -31,7 +31,7 @@ from rigs.service import LONG, kedge
 
 @pytest.fixture
 def service(site):
-    return in_format_5(add_payee(site.service(names=["replica1"]), limit=10_000))
+    return add_payee(site.service(names=["replica1"]), limit=10_000)
 
 
 @pytest.fixture

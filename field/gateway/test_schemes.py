@@ -6,7 +6,7 @@ from xml.etree import ElementTree
 
 import pytest
 
-from rigs.holds import add_payee, funds, in_format_5, pay, payment, statuses
+from rigs.holds import add_payee, funds, pay, payment, statuses
 from rigs.iso20022 import (
     BANK,
     BANK_HELD,
@@ -31,7 +31,7 @@ from rigs.service import LONG, require
 
 @pytest.fixture
 def service(site):
-    return in_format_5(add_payee(site.service(names=["replica1"]), limit=10_000))
+    return add_payee(site.service(names=["replica1"]), limit=10_000)
 
 
 @pytest.fixture

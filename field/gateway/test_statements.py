@@ -5,7 +5,7 @@ from xml.etree import ElementTree
 import pytest
 
 from rigs.clocks import clocks_off_by
-from rigs.holds import add_payee, answer, in_format_5, pay, payment
+from rigs.holds import add_payee, answer, pay, payment
 from rigs.iso20022 import text
 from rigs.service import LONG, kedge, require
 
@@ -24,7 +24,7 @@ def test_its_closing_balance_is_that_of_its_time_whatever_the_desks_clock(site, 
 
 
 def test_a_business_date_comes_in_numbered_pages_whose_balances_join(site):
-    service = in_format_5(add_payee(site.service(names=["replica1"]), limit=100))
+    service = add_payee(site.service(names=["replica1"]), limit=100)
 
     def close():
         return kedge("day", "close", "--dir", service.office, "--timeout", LONG).json["closed"]

@@ -1,6 +1,6 @@
 """Holds from `bank` to the bank `other`, and their decisions, as plain HTTPS requests."""
 
-from rigs.service import LONG, require, within
+from rigs.service import LONG, require
 
 CALLERS = {"bank": "banks/bank", "other": "other"}
 HOUR = 3_600_000
@@ -19,12 +19,6 @@ def add_payee(service, limit):
     terms = {"currency": "EUR", "credit_limit": limit}
     accounts = [{"id": bank, "bank": bank, **terms} for bank in CALLERS]
     answer(service, "/v1/accounts", {"accounts": accounts})
-    return service
-
-
-def in_format_5(service):
-    """A new ledger moves to it only once its leader has heard every keeper."""
-    require(within(LONG, lambda: service.ask("/v1/day")[0] == 200), "no business date")
     return service
 
 
