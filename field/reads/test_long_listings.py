@@ -1,8 +1,10 @@
 """A bank that asks for thousands of long listings at once waits for them itself."""
 
+import json
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from itertools import islice
 
 from rigs.reads import ONE, payment
@@ -43,16 +45,20 @@ def test_a_payment_overtakes_them(site):
     """It is on a new channel, so each listing shows whether it was made before or after."""
     service = site.service(names=ONE, snapshot_every=200_000)
 
+    def request(channel):
+        return {"channel": channel, "sequence": 1, "payments": [payment("A", "B")]}
+
     def use(channel):
-        request = {"channel": channel, "sequence": 1, "payments": [payment("A", "B")]}
-        return service.ask("/v1/payments", request)[0]
+        return service.ask("/v1/payments", request(channel))[0]
 
     with ThreadPoolExecutor(16) as pool:
         statuses = set(pool.map(use, (f"{number:064}" for number in range(CHANNELS))))
-        require(statuses == {200}, "not every channel was used")
-        listings = islice(ask_at_once(site, service, b"/v1/channels"), ASKED)
-        next(listings)
-        paid = pool.submit(use, "last")
-        before = next((n for n, ending in enumerate(listings) if b'"last"' in ending), ASKED)
-        require(paid.result() == 200, "no payment")
+    require(statuses == {200}, "not every channel was used")
+    payer = site.enter_context(closing(service.connect("replica1")))
+    payer.connect()
+    listings = islice(ask_at_once(site, service, b"/v1/channels"), ASKED)
+    next(listings)
+    payer.request("POST", "/v1/payments", json.dumps(request("last")))
+    before = next((n for n, ending in enumerate(listings) if b'"last"' in ending), ASKED)
+    require(payer.getresponse().status == 200, "no payment")
     expect(before < ASKED / 2, "the payment before most listings", f"it after {before}")
