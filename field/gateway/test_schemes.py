@@ -26,7 +26,7 @@ from rigs.iso20022 import (
     told,
     transfer,
 )
-from rigs.service import LONG, require
+from rigs.service import LONG, expect, known_issue, release, require
 
 
 @pytest.fixture
@@ -172,3 +172,13 @@ def test_a_recall_and_its_answer_pass_between_the_banks_and_move_no_money(servic
     assert [it.tag for it in item] == ["NoDocument"]
     assert (len(payee.inbox("payments")[0]), len(payer.inbox("payments")[0])) == (1, 0)
     assert funds(service) == (-10_000, 0)
+
+
+@known_issue("0.5.0 recorded nothing of a transfer that had no UETR")
+def test_what_an_old_gateway_rejected_stays_rejected(site, service):
+    message = by_id(pacs008(transfer("U")), "t1")
+    with release("0.5.0"):
+        old = Gateway(site, service, "bank")
+    require(old.send(message) == ["RJCT CH21"], "no rejection")
+    again = Gateway(site, service, "bank").send(message)
+    expect(again[0].startswith("RJCT"), "the rejection", again)
