@@ -35,13 +35,13 @@ A dry run that saves a plan has each new replica that has no log restore the sta
 
 1. The keepers let those machines read their files for an hour, or until the key that ran the command is revoked.
 2. Each machine reads one keeper's open log, verifies it, and restores the state at its start. The machines [share the fetch](restore.md#the-fetch).
-3. It keeps both in memory for an hour. A further dry run renews that, and reads only what is new.
+3. It executes the log as a follower would, and commits nothing. It keeps all that in memory for an hour. A further dry run renews that, and reads only what is new.
 
 Behind the fence, a machine treats that log as a replica does its own: it cuts or extends it to the chosen end, which must have the chosen root.
 
 | meanwhile | the run |
 | --- | --- |
-| Nothing has happened, or the open segment has grown. | fetches the new entries, and executes the log |
+| Nothing has happened, or the open segment has grown. | fetches and executes the new entries, and commits the log. Whatever differs from the chosen log is rolled back |
 | The keeper that was read does not answer the fence. | fetches the log again, and keeps the state if it starts there |
 | The keepers have sealed that segment, and taken more. | fetches the new log, and applies the deltas of the segments between |
 | The identity, `--snapshot` or `--receipts` differ; the machine has restarted. | restores as if there had been no dry run |
