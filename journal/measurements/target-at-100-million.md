@@ -87,7 +87,7 @@ The machines that were last had spent the most processor time on the same work, 
 When two regions fell silent, the last Rust bank paid after 5.72 s and the last Python one after 6.09, in one run. The recovery began only after 3.2 s; why is not known. Payments then stayed slow for 5 s.
 That service was not warm: no replica had its ids yet, and three keepers were still fetching or merging theirs. One keeper missed the record, and restored its state from its disk.
 
-## What stands in the way
+## What stood in the way then
 
 1. **Payments stop for 7 to 8 s, about 10 s after the opening,** in two runs of six. The keepers are idle, and the leader sends nothing. A look-up of ids is given up after 8 s, so that is where to look first:
    a new leader asks a keeper, and reads the archive too if that takes 250 ms. The archive was busy both times. It has not been reproduced on one machine.
@@ -112,12 +112,77 @@ Replicas stand in regions of 3, 2 and 2, and so do the clean machines. A fourth 
 
 The destroyed machines are emptied, and are the next run's clean ones. So only the first run had spares to lose.
 
-## A reading of the pause, not yet tried
-
-In `Ids::search_far`, a keeper's answer that is 250 ms late starts a search of the archive beside it. Each such search holds one of 64 places until its read ends, even after the keeper has answered.
-A keeper's answer needs one of the same places whenever it names a transaction to read, and a look-up stops asking keepers after 500 ms. So one late moment can leave every look-up behind a busy archive, until the limit of 8 s.
-
 ## Every row, three times
 
 **The question,** written before machines were borrowed a third time. Is the pause gone, and what are the times of the rows that have not been run: two regions lost with warm ids, the same with two keepers or the archive hung, and a tenth of the history?
 Fifteen such nodes still do not fit on one machine. The cluster is the same as before, but that the bucket's filer has 8 cores.
+
+205 GB and 552 million ids, and then 21 GB and 27 million ids over the same accounts. Every bank signs. Every run passed its audit, and no bank halted. The plain transfer got 144 to 222 MB/s, so these machines were faster than the last. It took 222 core-hours.
+
+### Empty machines
+
+9c8345bc. The limit is 6.3 s on a link of 300 MB/s, and 5 to 11 s by the processor time that the machines spent, the stalled one aside. The unattended runs came first, so the large ledger's chain had 40 to 42 links.
+
+| half, 90%, last | 205 GB | again | again | 21 GB | again | again |
+| --- | --- | --- | --- | --- | --- | --- |
+| the restore begins | 2.22, 2.28, 2.35 | 1.51, 1.74, 1.80 | 1.41, 1.45, 1.54 | 1.68, 1.75, 1.86 | 1.54, 1.80, 1.84 | 1.22, 1.25, 1.45 |
+| the state is fetched | 10.61, 11.12, 11.49 | 9.55, 11.08, 43.52 | 9.74, 10.03, 12.58 | 11.76, 12.20, 12.78 | 11.19, 11.47, 11.52 | 11.14, 11.40, 11.53 |
+| it is indexed | 11.77, 12.55, 13.19 | 10.23, 12.83, 45.09 | 10.98, 11.76, 14.36 | 12.71, 13.00, 13.93 | 12.08, 12.62, 12.67 | 12.20, 12.60, 13.04 |
+| the last approval | 13.89 | 45.52 | 14.62 | 14.39 | 13.04 | 13.11 |
+| the machine is open | 15.48, 15.54, 15.55 | 47.04, 47.07, 47.15 | 15.84, 15.89, 15.93 | 15.66, 15.71, 15.72 | 14.28, 14.33, 14.33 | 14.60, 14.65, 14.66 |
+| **a bank has paid** (goal 15) | 15.69, 15.77, **16.11** | 48.25, 48.30, **48.38** | 16.10, 16.12, **16.26** | 15.86, 15.93, **16.03** | 14.61, 14.68, **14.84** | 14.92, 15.02, **15.24** |
+| the last bank, from the approval (goal 1.5) | 2.22 | 2.86 | 1.64 | 1.64 | 1.80 | 2.13 |
+| its look, restore, mint and open steps | 0.40, 0.32, 0.37, 0.34 | 0.35, 0.34, 0.15, 0.50 | 0.35, 0.18, 0.15, 0.39 | 0.41, 0.22, 0.12, 0.34 | 0.34, 0.20, 0.11, 0.45 | 0.36, 0.12, 0.11, 0.43 |
+| receiving, computing, on disk, waiting, % up to the opening | 44, 26, 0, 30 | 14, 11, 0, 75 | 40, 26, 0, 34 | 47, 27, 0, 26 | 45, 30, 0, 25 | 45, 31, 0, 25 |
+| a payment before the failure: p50, p99, ms | 130, 160 | 134, 171 | 156, 222 | 116, 157 | 107, 131 | 141, 196 |
+| from the opening until p50 is under 300 ms | 4.5 | 17.0 | 4.4 | 2.8 | 4.4 | 4.5 |
+| the same, until p99 is within twice its usual | 9.5 | over 23 | 11.4 | 8.8 | 10.4 | over 12 |
+| its goal, half the outage | 8.8 | 24.5 | 9.0 | 8.9 | 8.2 | 8.3 |
+
+"Over" means that the run ended first. Ten times the history took 1.07 times as long, by the medians. The Rust banks' backlog is gone in under 5 s, and the Python banks' holds p99 up after that.
+
+Two runs at 205 GB came before these, on b63cea8f. One took 16.18 s, 1.60 from the approval, and then had [the pause](../decisions/the-pause-of-8-seconds.md), which showed its cause. None of the six runs since that mend had it, which alone would prove little.
+The other took 21.93 s, and 3.47 from the approval: see the second obstacle below.
+
+### Two regions
+
+Seconds from the failure to the last Rust bank, and to the last of all, which always uses Python. The floor is `recover_after`, 1 s.
+
+| | first | second | third | goal |
+| --- | --- | --- | --- | --- |
+| nothing else is wrong | 2.04, 2.27 | 2.37, **2.65** | 2.16, 2.41 | 2, missed |
+| two keepers are paused, from 2 s before | 1.94, 2.37 | 2.07, 2.39 | 2.36, **2.63** | 5 |
+| the archive is paused, from 3 s before | 2.22, 2.26 | 2.10, 2.23 | 2.07, **2.37** | 5 |
+
+The recovery begins at 1.04 to 1.09 s, and takes 0.64 to 1.07. Three runs cannot show "99 of 100", and slow keepers or a slow archive were not tried.
+The first run is of b63cea8f, and lost five seats of seven. The others are of cbecac9c, which lacks the keepers' round of acceptance, one more round trip. Each lost all five seats, in two regions, and recovered onto the other two:
+`kedge apply` would not bring back seven seats until the imported history was verified.
+
+**Our first series was wrong.** Its runs came a minute apart, and the wait doubles with each recovery within five minutes. They took 3.19, 5.75, 9.94 and 19.25 s, with waits of 2, 4, 8 and 16; the last two had keepers paused. For the table, we restarted the keepers between runs, which resets that.
+
+### Each change's own gain
+
+The machines differed between the two days, and old and new were not run alternately. So these are rough.
+
+| change | before | after |
+| --- | --- | --- |
+| The dry run executes the open segment | the approved run's restore step: 0.90 to 1.09 s | 0.12 to 0.48 s. The work moves before "ready", so the time from the first command gains nothing |
+| A bucket is read 1 MiB at a time for ids | 3 to 14 MB/s a node | 22 to 25 MB/s, and all ids in under 5 minutes. The filer also had four times the cores |
+| A look-up outlives a merge | a pause in three runs of eight | none in six |
+
+| passed over | why |
+| --- | --- |
+| Building the index while slices arrive | The fetch already uses 6 to 8 of the 8 cores, so the 0.6 to 1.6 s would mostly move. |
+| Beginning before a keeper's whole log has come | The restore needs the last cut's evidence, which lies well into the log. By our reading of the samples it would gain 0.3 to 0.7 s. |
+| The 5 s for a silent archive | The restore runs beside it, and takes longer at this size. |
+| The Python banks | They are last by up to 0.5 s, and by 1.3 in one run with a long wait. It was not profiled. |
+
+### What stands in the way now
+
+1. **One machine's fetch stalled,** in one run of eight, while the other six were ready by 13 s. It got little for 20 s, and then fetched alone, since the others had stopped relaying. Our untried reading:
+   a few reads of the archive hung, and filled that lane's window, and no other source has the old terms. The dry run and the approved run both wait for all seven.
+2. **A disaster just after a cut costs 3 to 7 s more.** A segment whose evidence is not yet recorded is fetched whole, from one source at 33 MB/s, and executed, only after the slices. It could be fetched beside them.
+3. The link is idle for the first 1.5 to 3 s: the look, the keeper's log, and the first round trips.
+4. The approved run looks again, and waits 0.35 s for the dark machines.
+
+Also seen: `kedge status` took 31 s while the imported history was being verified, and could not read the recoveries. The first recovery after the import warned `hand_out_certificate`, though every bank followed by itself.
