@@ -160,6 +160,24 @@ The first run is of b63cea8f, and lost five seats of seven. The others are of cb
 
 **Our first series was wrong.** Its runs came a minute apart, and the wait doubles with each recovery within five minutes. They took 3.19, 5.75, 9.94 and 19.25 s, with waits of 2, 4, 8 and 16; the last two had keepers paused. For the table, we restarted the keepers between runs, which resets that.
 
+### Beside 0.5.0, on one machine
+
+d98ae15e and 78bf3de4 ran in turn, on a quiet machine with 32 cores and one disk. Each ran its own benchmark, and only the new one signs. 0.5.0 reads its archive from a folder and takes the newest snapshot. Every disaster passed its audit.
+
+```sh
+kedge bench regions every-machine --with keepers-down --round-trip 30 --seconds 3 --afterwards 3 --only-rust --accounts 4000000
+kedge bench reopen --from oldest --runs 1
+```
+
+| seconds | 0.5.0 | 78bf3de4 |
+| --- | --- | --- |
+| `regions`, from the first command | **5.53**, 4.91, 5.07 | 4.49, **7.80**, 4.17 |
+| the same, from the last approval | **3.41**, 2.99, 3.05 | 1.63, **5.34**, 1.66 |
+| `reopen`, to the first payment | 0.50, **0.65**, 0.53 | 9.88, 9.33, **13.82** |
+
+In the slow run the machines were on the one disk for 45% of the time after the approval.
+**`reopen` takes 19 times as long.** It times an import, which in 0.5.0 had no keepers, and now opens only once new, empty ones can count. We have not profiled where those seconds go.
+
 ### Each change's own gain
 
 The machines differed between the two days, and old and new were not run alternately. So these are rough.
