@@ -178,6 +178,13 @@ kedge bench reopen --from oldest --runs 1
 In the slow run the machines were on the one disk for 45% of the time after the approval.
 **`reopen` takes 19 times as long.** It times an import, which in 0.5.0 had no keepers, and now opens only once new, empty ones can count. We have not profiled where those seconds go.
 
+baf3181 has no keepers and no `regions`, so `reopen` is all that both can do. They ran in turn on another such machine. The restore alone is the same work in both.
+
+| seconds | baf3181 | 78bf3de4 |
+| --- | --- | --- |
+| `reopen`, to the first payment | **0.75**, 0.67, 0.62 | **7.28**, 6.80, 4.23 |
+| its restore from the oldest snapshot | 0.22, 0.22, **0.25** | 0.27, **0.29**, 0.29 |
+
 ### Each change's own gain
 
 The machines differed between the two days, and old and new were not run alternately. So these are rough.
