@@ -46,6 +46,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Keepers change by a recovery](decisions/changing-keepers.md)
 - [Cheaper ids, new and old](decisions/cheaper-ids.md)
 - [A cold restore's memory and processor time](decisions/cold-restores.md)
+- [The console is the status, rendered on the server](decisions/console.md)
 - [Design review](decisions/design-review.md)
 - [Dividing a full replay among the replicas](decisions/divided-replay.md)
 - [A pass for a drill's machines](decisions/drill-pass.md)
@@ -80,6 +81,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Limits that no change can lift, and what is only assumed](decisions/limits-with-no-fix.md)
 - [Running nodes from a command that does not stay](decisions/local-cluster.md)
 - [Making a loss loud](decisions/loud-loss.md)
+- [Messages between banks, and returns in parts](decisions/messages-between-banks.md)
 - [The live feed](decisions/mirror-feed.md)
 - [Spreading a snapshot: a swarm or a tree](decisions/mirror-swarm.md)
 - [Mirrors as a source of a recovery, and after one](decisions/mirrors-in-a-recovery.md)
@@ -132,6 +134,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A recovery's searches, and the restore that a dry run begins](decisions/searches-in-one-round-trip.md)
 - [Seeding mirrors without a copy of the balances](decisions/seeding.md)
 - [Segments that outgrew their readers](decisions/segment-bounds.md)
+- [Calls that share an order](decisions/shared-orders.md)
 - [Making a reopened service whole](decisions/sharing-the-verifying.md)
 - [How clients sign](decisions/signing-clients.md)
 - [What random disasters and lasting faults found](decisions/simulated-disasters.md)
@@ -153,13 +156,16 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Tests that went with the counting of disks](decisions/tests-that-went-with-counting-disks.md)
 - [Tests that went with the nodes' side of the second way](decisions/tests-that-went-with-the-second-way.md)
 - [The manual teaches the job, and tests run it](decisions/the-manual.md)
+- [Why payments stopped for 8 s after a reopening](decisions/the-pause-of-8-seconds.md)
 - [Telling a torn end from damage](decisions/torn-or-damaged.md)
 - [Who runs a recovery that nobody attends](decisions/unattended-runner.md)
+- [Uploads go in rounds](decisions/uploads-in-rounds.md)
 - [What a failed read shows](decisions/what-a-failed-read-shows.md)
 - [Old history takes what a link has to spare](decisions/what-a-link-has-to-spare.md)
 - [What a notice cannot do](decisions/what-a-notice-cannot-do.md)
 - [What no service without keepers can get right](decisions/what-needs-keepers.md)
 - [Limits in the banks' pages that no client can remove](decisions/what-no-client-can-know.md)
+- [Three holes in surviving a break-in](decisions/witnesses-and-acceptances.md)
 - [Workers that return together](decisions/workers-that-return-together.md)
 
 ## Measurements
@@ -169,6 +175,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [The baseline](measurements/baseline.md)
 - [0.5.0 beside 0.4.0](measurements/beside-0.4.0.md)
 - [The checker on separate machines](measurements/checker-on-separate-machines.md)
+- [A day closes under load](measurements/closing-under-load.md)
 - [What signed orders cost](measurements/cost-of-signatures.md)
 - [What the fixes in 0.5.0 cost](measurements/cost-of-the-fixes-in-0.5.0.md)
 - [What the fixes since 0.3.0 cost](measurements/cost-of-the-fixes.md)
@@ -196,6 +203,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A storm on a network whose first packets are slow](measurements/mirror-slow-paths.md)
 - [Payments and the peak, as measured for release 0.1.0](measurements/payments-in-0.1.0.md)
 - [The promises that 0.5.0 adds or changes](measurements/promises-of-0.5.0.md)
+- [The promises of 0.6.0, checked from outside](measurements/promises-of-0.6.0.md)
 - [Disasters in regions](measurements/regions.md)
 - [Reopening on separate machines, step by step](measurements/reopening-measured.md)
 - [Where the time goes in a reopening onto empty machines](measurements/reopening-on-capped-links.md)
@@ -242,9 +250,11 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A payment waited behind requests for the API's description](bugs/a-payment-behind-descriptions.md)
 - [A plan ahead of the keepers](bugs/a-plan-ahead-of-the-keepers.md)
 - [A planned stop that never ended](bugs/a-planned-stop-that-never-ended.md)
+- [A transfer that 0.5.0 rejected is paid by this release](bugs/a-rejection-before-the-upgrade.md)
 - [A change that was made was called refused](bugs/a-repeat-refused.md)
 - [The rerun of an older plan raced with the identity that it had published](bugs/a-rerun-raced-with-the-opening.md)
 - [A rerun claimed a quorum that the first run lacked](bugs/a-reruns-grounds.md)
+- [A recovery believed the service key about which branch was released](bugs/a-rival-that-he-called-released.md)
 - [A cursor was told of a loss that began too late](bugs/a-rollback-before-a-loss.md)
 - [A seat refused every rerun of an approved recovery](bugs/a-seat-that-refused-to-open.md)
 - [A shorter clone noted the conflict, and was overlooked](bugs/a-shorter-clone-that-noted-the-conflict.md)
@@ -255,6 +265,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A link that could not be followed kept a replica from opening](bugs/a-stray-link-stopped-a-replica.md)
 - [A succession that no seat had](bugs/a-succession-that-no-seat-had.md)
 - [A replica that missed the archive's move hid it](bugs/a-survivor-voided-the-move.md)
+- [A loss was dated too late beside a tail that most disks held](bugs/a-tail-on-most-disks.md)
 - [An operator's `--accept` went with a copy of his folder](bugs/acceptance-goes-with-a-copy.md)
 - [`mirror admit --all` took back a mirror that 0.4.0 had revoked](bugs/admit-all-after-an-upgrade.md)
 - [The advice for an abandoned payment could pay twice](bugs/advice-for-an-abandoned-payment.md)

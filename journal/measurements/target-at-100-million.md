@@ -176,7 +176,7 @@ kedge bench reopen --from oldest --runs 1
 | `reopen`, to the first payment | 0.50, **0.65**, 0.53 | 9.88, 9.33, **13.82** |
 
 In the slow run the machines were on the one disk for 45% of the time after the approval.
-**`reopen` takes 19 times as long.** It times an import, which in 0.5.0 had no keepers, and now opens only once new, empty ones can count. We have not profiled where those seconds go.
+**`reopen` takes 19 times as long.** It times an import, which in 0.5.0 had no keepers, and now opens only once new, empty ones can count. A keeper counts only once its own disk has all that restores its state. From the oldest snapshot that was 1.37 GB of segments, which each of the five copied after a restore of 0.3 s. In memory that took 1.9 s of 2.9. Writing a snapshot of the restored state instead would take about 20 MB, and was not tried.
 
 baf3181 has no keepers and no `regions`, so `reopen` is all that both can do. They ran in turn on another such machine. The restore alone is the same work in both.
 
