@@ -171,6 +171,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 ## Measurements
 
 - [A newcomer tries the manual](measurements/a-newcomer-tries-the-manual.md)
+- [500 and 1,000 mirrors](measurements/a-thousand-mirrors.md)
 - [Account lookups: wait for memory in bulk](measurements/account-lookups.md)
 - [The baseline](measurements/baseline.md)
 - [0.5.0 beside 0.4.0](measurements/beside-0.4.0.md)
