@@ -217,6 +217,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 
 ## Bugs
 
+- [A quick recovery said that a blank mirror had refused its key](bugs/a-blank-mirror-was-asked-twice.md)
 - [A branch was offered although the archive was unread](bugs/a-branch-offered-without-the-archive.md)
 - [A node denied its ancestors until it restarted](bugs/a-chain-that-stayed-short.md)
 - [A copy that was cut between two open segments passed for whole](bugs/a-copy-cut-between-open-segments.md)

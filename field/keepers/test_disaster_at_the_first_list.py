@@ -4,7 +4,7 @@ import time
 from subprocess import DEVNULL, Popen
 
 from rigs.outages import WATCH, leader_first
-from rigs.service import KEEPERS, SAMPLE, expect, open_segment, program, release
+from rigs.service import KEEPERS, LONG, SAMPLE, expect, open_segment, program, release, within
 from rigs.upgrading import restart_in_this_release, service_without_keepers
 
 
@@ -26,6 +26,8 @@ def test_a_recovery_does_not_ask_for_more_keepers_while_all_run(site):
         time.sleep(0.001)
     service.kill(*(name for name in SAMPLE if SAMPLE[name] in lost))
     restart_in_this_release(service)
+    # A keeper listens before it has read its disk, and has no ledger to show until then.
+    within(LONG, lambda: not service.recover("--dry-run").names("Bring more of them back"))
 
     recovery = service.recover_as_advised()
     expect(not recovery.names("Bring more of them back"), "advice that can be taken", recovery)

@@ -39,6 +39,11 @@ impl Machine {
             replicas: opened.unwrap_or_else(|| plan.machines().cloned().collect()),
         };
         for mirror in plan.mirrors.iter().filter(|one| ids.contains(&id_of(one))) {
+            // One that knows no keys answers a single call and hangs up, which looks like a refusal of the key.
+            let refusal = self.rounds.mirrors.refusals.get(&id_of(mirror));
+            if refusal.is_some_and(|why| Obstacle::Empty.is(why)) {
+                continue;
+            }
             self.health.remove(&id_of(mirror));
             self.call(Topic::Mirror, mirror, Call::Files(ask.clone().into()));
         }
