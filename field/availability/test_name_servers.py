@@ -5,7 +5,7 @@ import subprocess
 import threading
 from contextlib import suppress
 
-from rigs.service import KEEPERS, LONG, THREE, expect, in_toml, kedge, require, unguarded
+from rigs.service import KEEPERS, LONG, THREE, expect, in_toml, kedge, one_operator, require
 
 
 def name_server(site, address, answers):
@@ -41,7 +41,7 @@ def test_a_service_opens_and_recovers_beside_a_silent_name_server(isolated_site)
         f'listen = "127.0.0.1:{port}"\n'
         for name, port in service.ports.items()
     )
-    config.write_text("\n".join([*in_toml({"banks": ["bank"]} | unguarded()), *tables]))
+    config.write_text("\n".join([*in_toml({"banks": ["bank"]} | one_operator()), *tables]))
     require(kedge("init", "--config", config, "--dir", service.office).ok, "no service")
     service.start()
     for words in ("directory", "--timeout", LONG), ("status",):

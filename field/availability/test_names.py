@@ -4,7 +4,7 @@ import os
 import subprocess
 from unittest.mock import patch
 
-from rigs.service import KEEPERS, THREE, in_toml, kedge, require, unguarded, within
+from rigs.service import KEEPERS, THREE, in_toml, kedge, one_operator, require, within
 
 NAME = "only-ipv6.test"
 # Stands in for the site's DNS, for the programs that the test starts.
@@ -33,7 +33,7 @@ def test_a_service_whose_names_have_only_ipv6_addresses_opens_and_pays(site):
         for name, port in service.ports.items()
     ]
     config.write_text(
-        "\n".join(['banks = ["bank"]', "own_keepers = true", *in_toml(unguarded()), *tables])
+        "\n".join(['banks = ["bank"]', "own_keepers = true", *in_toml(one_operator()), *tables])
     )
 
     with patch.dict(os.environ, LD_PRELOAD=str(library)):

@@ -18,7 +18,7 @@ from rigs.iso20022 import (
     pacs028,
     transfer,
 )
-from rigs.service import LONG, require
+from rigs.service import EXEMPT, LONG, require
 
 NEW = "NEWBFRPP"
 
@@ -40,7 +40,9 @@ def test_one_to_an_unknown_agent_stays_rejected_once_that_is_listed(site, servic
     assert funds(service) == (-100, 0)
 
 
-def test_one_that_was_early_or_large_stays_rejected_when_it_no_longer_is(site, service):
+def test_one_that_was_early_or_large_stays_rejected_when_it_no_longer_is(site):
+    # An order by the gateway's fast clock would be refused.
+    service = site.service(snapshot_every=200_000, **EXEMPT)
     day = f"<IntrBkSttlmDt>{stamp(3 * 86400)[:10]}</IntrBkSttlmDt>"
     early, large = transfer(new_uetr()).replace("<ChrgBr>", day + "<ChrgBr>"), transfer(new_uetr())
     large = large.replace("A shop", "A shop" + "x" * (65536 - len(pacs008(large).encode())))

@@ -7,7 +7,7 @@ import pytest
 from rigs.disasters import destroy
 from rigs.gaps import refill_slowly
 from rigs.keepers import counts, heard
-from rigs.service import KEEPERS, LONG, THREE, expect, in_toml, kedge, require, unguarded, within
+from rigs.service import KEEPERS, LONG, THREE, expect, in_toml, kedge, one_operator, require, within
 
 
 def status(service):
@@ -59,7 +59,7 @@ def on_machines(site, machines, sites):
     """A service whose nodes have these last numbers in their addresses."""
     names = [*THREE, *KEEPERS[:3]]
     service = site.machines(site.dir / "office", names)
-    lines = in_toml({"banks": ["bank"]} | unguarded())
+    lines = in_toml({"banks": ["bank"]} | one_operator())
     for name, machine in zip(names, machines, strict=True):
         port = service.ports[name]
         lines += [f"[[{service.role(name)}s]]", f'name = "{name}"', f'listen = "0.0.0.0:{port}"']

@@ -4,19 +4,18 @@ from kedge import AccountChange, NewAccount, Payment
 from rigs.bank_programs import Desk
 from rigs.disasters import approval_of
 from rigs.operators import APPROVALS, change, directory
-from rigs.service import LONG, THREE, kedge, require, within
+from rigs.service import LONG, THREE, UNSIGNED, kedge, require, within
 
 
 def test_every_account_and_change_is_signed_through_a_removal_and_a_recovery(site):
     service = site.service(names=[*THREE, "replica4"], snapshot_every=20, **APPROVALS)
-    change(service, "policy", "--require-signatures", "all")
     since = directory(service)["as_of"] + 1
     for path, body, caller in [
         ("/v1/account-changes", {"changes": [{"id": "A", "frozen": True}]}, "operator"),
         ("/v1/directory", {"changes": [{"stop": {"bank": "bank"}}]}, "operator"),
         ("/v1/controls/stop", {"unread": True}, "banks/bank"),
     ]:
-        status, reply = service.ask(path, body, caller)
+        status, reply = service.ask(path, body, caller, headers=UNSIGNED)
         assert (status, reply["error"]["code"]) == (403, "signature_required"), path
 
     office, desk = Desk(service, site.dir / "own", caller="operator"), Desk(service, site.dir / "b")

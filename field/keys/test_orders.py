@@ -13,7 +13,7 @@ from kedge.orders import items
 from kedge.orders.signature import key_in, root_of
 from kedge.verifier.formats import Anchor
 from rigs.imports import import_from
-from rigs.service import LONG, THREE, empty, kedge, require, within
+from rigs.service import EXEMPT, LONG, THREE, UNSIGNED, empty, kedge, require, within
 
 PAYMENTS, MINUTE, AUTHORSHIP = "/v1/payments", 60_000, -70003
 
@@ -51,8 +51,9 @@ def receipt(service, name, seqno, headers):
 
 
 def test_only_a_sound_order_pays_and_every_read_then_names_its_key(site):
-    service = site.service(names=[*THREE, "mirror1"], snapshot_every=20)
-    unsigned = service.ask(PAYMENTS, paying("unsigned"))[1]["results"][0]["seqno"]
+    # Its first payment has no author.
+    service = site.service(names=[*THREE, "mirror1"], snapshot_every=20, **EXEMPT)
+    unsigned = service.ask(PAYMENTS, paying("unsigned"), headers=UNSIGNED)[1]["results"][0]["seqno"]
     service.operate("policy", "--require-signatures", "bank")
     (key,) = service.ask("/v1/directory", caller="operator")[1]["banks"]["bank"]
     ledger, body = scope_of(service.identity)[0], paying("refused")
@@ -60,7 +61,7 @@ def test_only_a_sound_order_pays_and_every_read_then_names_its_key(site):
     # A follower passes the order on.
     service.names.sort(key=lambda name: name == leader)
     for headers, code in [
-        ({}, "signature_required"),
+        (UNSIGNED, "signature_required"),
         ({"Kedge-Order": sound["Kedge-Order"]}, "order_invalid"),
         (sound | {"Kedge-Order": "not base64!"}, "order_invalid"),
         (order(service, paying("refused", amount=2)), "order_invalid"),

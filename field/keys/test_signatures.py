@@ -11,7 +11,7 @@ from rigs.clocks import clocks_off_by
 from rigs.descriptions import apply, description, edit
 from rigs.iso20022 import Gateway
 from rigs.operators import change, code
-from rigs.service import LONG, kedge, release, require, within
+from rigs.service import EXEMPT, LONG, UNSIGNED, kedge, release, require, within
 from rigs.tokens import KINDS, SOFTHSM, move_to_token, new_key, plug_in_token
 from rigs.upgrading import restart_in_this_release
 
@@ -48,7 +48,6 @@ def exempt(service):
 def test_every_kind_of_key_pays_from_a_file_and_from_a_token(site, monkeypatch):
     plug_in_token(site, monkeypatch)
     service = site.service()
-    service.operate("policy", "--require-signatures", "all")
     for kind in KINDS:
         new_key(stem := service.office / kind, kind)
         before = set(directory(service)["banks"]["bank"])
@@ -68,8 +67,9 @@ def test_every_kind_of_key_pays_from_a_file_and_from_a_token(site, monkeypatch):
 
 
 def test_a_receipt_shows_its_author_after_his_key_is_revoked_and_the_service_recovered(site):
-    service = site.service()
-    service.pay(1)
+    # Its first payment has no author.
+    service = site.service(**EXEMPT)
+    (unsigned,) = service.ask("/v1/payments", PLAIN, headers=UNSIGNED)[1]["results"]
     service.operate("policy", "--require-signatures", "bank")
     (key,) = directory(service)["banks"]["bank"]
     hour = Hold(3_600_000)
@@ -88,7 +88,7 @@ def test_a_receipt_shows_its_author_after_his_key_is_revoked_and_the_service_rec
         )[1:]
         seqnos = [each.seqno for each in [*paid, bank.cancel("never")]]
         saved = {seqno: bank.receipt(seqno) for seqno in seqnos}
-        assert author(service, bank.receipt(service.seqno)) is None
+        assert author(service, bank.receipt(unsigned["seqno"])) is None
     assert len(saved) == 9 and b"secret of 0" not in saved[seqnos[1]]
 
     service.new_key("next")
@@ -107,7 +107,8 @@ def test_a_receipt_shows_its_author_after_his_key_is_revoked_and_the_service_rec
 
 def test_a_ledger_whose_time_has_leapt_takes_orders_that_are_dated_by_it(site):
     with clocks_off_by("+2h"):
-        service = site.service()
+        # It begins by showing that an exempt bank's clock does not matter.
+        service = site.service(**EXEMPT)
     desk = Desk(service, site.dir / "desk")
     assert desk.run(*PAY, "--id", "exempt").ok
     service.operate("policy", "--require-signatures", "all")
@@ -125,7 +126,7 @@ def test_a_ledger_whose_time_has_leapt_takes_orders_that_are_dated_by_it(site):
 
 def test_a_new_service_requires_signatures_and_two_operators_unless_it_is_told_otherwise(site):
     service = site.machines(site.dir / "office", ["replica1"])
-    service.init(banks=["bank", "other"], operators_needed=None, unsigned=None)
+    service.init(banks=["bank", "other"], operators_needed=None)
     service.start()
     require(service.opens(), "the service did not open")
     listed = directory(service)
@@ -135,7 +136,7 @@ def test_a_new_service_requires_signatures_and_two_operators_unless_it_is_told_o
         ("/v1/payments", PLAIN, "banks/bank"),
         ("/v1/accounts", {"accounts": [{"id": "A", "credit_limit": 0, **terms}]}, "operator"),
     ]:
-        status, reply = service.ask(path, body, caller)
+        status, reply = service.ask(path, body, caller, headers=UNSIGNED)
         assert (status, reply["error"]["code"]) == (403, "signature_required")
     for account in "AB":
         flags = "--bank", "bank", "--currency", "EUR", "--credit-limit", 9
@@ -147,7 +148,7 @@ def test_a_new_service_requires_signatures_and_two_operators_unless_it_is_told_o
     assert not alone.ok and exempt(service) == [], alone
     change(service, "policy", "--allow-unsigned", "bank")
     assert exempt(service) == ["bank"] and 'unsigned = ["bank"]' in description(service).read_text()
-    assert service.ask("/v1/payments", PLAIN)[1]["results"][0]["repeated"]
+    assert service.ask("/v1/payments", PLAIN, headers=UNSIGNED)[1]["results"][0]["repeated"]
     assert apply(service).json["applied"] == []
     edit(service, 'unsigned = ["bank"]', 'unsigned = ["other"]')
     change(service, "apply")

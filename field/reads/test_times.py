@@ -70,7 +70,7 @@ def test_a_new_id_is_paid_while_one_of_the_two_running_clocks_is_slow(site):
     service.pay(1)
     with clocks_off_by("+1h"):
         done = service.as_bank("pay", *ONE, "--timeout", LONG)
-    require(done.ok or done.names("id_from_the_future"), done)
+    require(done.ok or done.names("id_from_the_future") or done.names("order_untimely"), done)
     expect(done.ok, "the payment to settle", done)
 
 

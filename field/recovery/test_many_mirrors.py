@@ -11,9 +11,9 @@ from rigs.service import (
     free_port,
     in_toml,
     kedge,
+    one_operator,
     require,
     table,
-    unguarded,
 )
 
 
@@ -25,7 +25,7 @@ def test_thousands_of_dead_mirrors_do_not_hold_a_recovery_up(site):
     """It is judged by the command's own processor time, so a busy machine does not matter."""
     service = site.machines(site.dir / "office", THREE + KEEPERS[:3])
     described = site.dir / "cluster.toml"
-    lines, closed = in_toml({"banks": ["bank"]} | unguarded()), free_port()
+    lines, closed = in_toml({"banks": ["bank"]} | one_operator()), free_port()
     lines += [table(service.role(name), name, port) for name, port in service.ports.items()]
     for n in range(2000):
         lines += ["[[mirrors]]", f'name = "lost{n}"']

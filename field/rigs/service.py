@@ -24,6 +24,7 @@ from unittest.mock import patch
 import pytest
 
 from rigs.link import open_link
+from rigs.signing import Signers, SigningConnection
 
 PR_CAPBSET_DROP, CAP_DAC_OVERRIDE = 24, 1
 THREE = ("replica1", "replica2", "replica3")
@@ -44,6 +45,10 @@ HUNG = 600
 LAST_LINES = 15
 # As a cap on credit.
 NO_LIMIT = 2**63 - 1
+# For a service in which nobody must sign. A test that asks for one says why.
+EXEMPT = {"unsigned": ["all"]}
+# The headers of a write that the rig is not to sign.
+UNSIGNED = {"Kedge-Order": None}
 port_holders = []
 # Those that a service gets if it names none.
 default_keepers = list(KEEPERS[:3])
@@ -122,10 +127,10 @@ def has_keepers():
     return not any(program().is_relative_to(old) for old in releases().glob("0.[1-4].0"))
 
 
-def unguarded():
-    """Lines for a `cluster.toml` whose service takes plain JSON, and one operator's word."""
-    is_released = program().is_relative_to(releases())
-    return {} if is_released else {"operators_needed": 1, "unsigned": ["all"]}
+def one_operator():
+    """Lines for a `cluster.toml` whose service takes one operator's word, as all once did."""
+    is_default = any(program().is_relative_to(old) for old in releases().glob("0.[1-5].0"))
+    return {} if is_default else {"operators_needed": 1}
 
 
 def in_toml(settings):
@@ -205,6 +210,7 @@ class Service:
         self.processes, self.links = {}, {}
         self.paid = self.seqno = self.requests = 0
         self.needs_last_resort = False
+        self.signers = Signers()
 
     @property
     def replicas(self):
@@ -225,7 +231,7 @@ class Service:
         if is_new and not self.keepers and has_keepers():
             self.names += default_keepers
             self.ports |= {name: free_port() for name in default_keepers}
-        usual = unguarded()
+        usual = one_operator()
         if "--add" in flags:
             usual.pop("operators_needed", None)
         lines = in_toml({key: it for key, it in (usual | settings).items() if it is not None})
@@ -402,18 +408,16 @@ class Service:
     def connect(self, name, caller="banks/bank", timeout=None):
         timeout = timeout or self._patience_with(name)
         context = ssl.create_default_context(cafile=self.identity)
-        context.load_cert_chain(self.office / f"{caller}.pem", self.office / f"{caller}.key")
-        return http.client.HTTPSConnection(
-            "127.0.0.1", self.ports[name], timeout=timeout, context=context
+        context.load_cert_chain(self.office / f"{caller}.pem", key := self.office / f"{caller}.key")
+        return SigningConnection(
+            self.ports[name], self.signers, self.identity, key, timeout=timeout, context=context
         )
 
     def call(self, name, path, body=None, caller="banks/bank", headers=(), timeout=None):
         """Gives the HTTP status and the reply, or 0 and {} if there is none."""
         node = self.connect(name, caller, timeout)
         with closing(node), suppress(OSError, http.client.HTTPException):
-            node.request("POST" if body else "GET", path, body and json.dumps(body), dict(headers))
-            reply = node.getresponse()
-            return reply.status, json.loads(reply.read())
+            return node.exchange(path, body, dict(headers))
         return 0, {}
 
     def ask(self, path, body=None, caller="banks/bank", seconds=LONG, headers=()):
