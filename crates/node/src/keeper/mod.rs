@@ -28,6 +28,7 @@ mod served;
 mod silence;
 mod supervisor;
 mod tending;
+mod vouching;
 mod witnessing;
 
 use std::sync::atomic::AtomicBool;
