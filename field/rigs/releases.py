@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 
+from rigs.operators import planned
 from rigs.service import (
     KEEPERS,
     LONG,
@@ -83,25 +84,37 @@ def state(command, data, identity, *flags):
     return [done.json.get(part) for part in STATE]
 
 
-def take_the_last_resort(service, *flags):
+def _recover_approved(service, *flags):
+    dry_run, plan = planned(service, *flags)
+    return service.recover("--approved", plan) if dry_run.ok else dry_run
+
+
+def take_the_last_resort(service, *flags, needs_approvals=False):
     """Its nodes run this release, on whatever disks are left. It gets new keepers."""
     if not service.needs_last_resort:
         service.lose_keepers()
     if not service.keepers:
         service.add_empty_keepers()
-    recovery = service.recover_as_advised(*flags)
+    if needs_approvals:
+        recovery = _recover_approved(service, "--accept-loss", *flags)
+    else:
+        recovery = service.recover_as_advised(*flags)
     expect(len(recovery.json.get("new_keepers", [])) == 3, "three new keepers", recovery)
     return recovery
 
 
-def expect_kept_whole(service):
-    """It takes payments, and its keepers alone then bring back every one, old or new."""
+def expect_kept_whole(service, needs_approvals=False, others=0):
+    """It takes payments, and its keepers alone then bring back every one, old or new.
+
+    The bank has made so many `others` besides those from A to B.
+    """
     service.pay(300)
     service.kill(*service.replicas)
     for name in service.replicas:
         empty(service.data(name))
     service.start(*service.replicas)
-    require((recovery := service.recover()).ok, recovery)
+    recovery = _recover_approved(service) if needs_approvals else service.recover()
+    require(recovery.ok, recovery)
     expect(recovery.json["completeness"] == "keepers", "the keepers' word", recovery)
     found = service.balance(), service.payments_from(1, LONG)
-    expect(found == (service.paid, (service.paid, 200)), f"{service.paid} payments", found)
+    expect(found == (service.paid, (service.paid + others, 200)), f"{service.paid} payments", found)

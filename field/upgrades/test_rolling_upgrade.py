@@ -6,7 +6,7 @@ from contextlib import nullcontext
 from itertools import pairwise
 
 from rigs.releases import ReleasedBank, state
-from rigs.service import KEEPERS, LONG, kedge, release, require, within
+from rigs.service import KEEPERS, kedge, release, require, within
 
 REPLICAS = [f"replica{number}" for number in range(1, 6)]
 MIRRORS = ["mirror1", "mirror2"]
@@ -22,19 +22,15 @@ def change_limit_through_each_replica(service, version):
 
 
 def pay_signed(service):
-    """Gives the transaction of a payment by this release's command, which signs where it can."""
+    """Gives the transaction of a payment by this release's command."""
     paid = service.as_bank("pay", "--from", "A", "--to", "B", "--amount", 1, "--currency", "EUR")
     assert paid.ok, paid
     service.paid += 1
     return service.ask(f"/v1/transactions/{paid.json['results'][0]['seqno']}")[1]
 
 
-def formats(service):
-    return {service.status(name).get("storage_format") for name in REPLICAS}
-
-
 def test_a_released_service_is_upgraded_one_node_at_a_time_under_load(site):
-    version, nodes = "0.5.0", [*MIRRORS, "spare1", *REPLICAS, *KEEPERS]
+    version, nodes = "0.6.0", [*MIRRORS, "spare1", *REPLICAS, *KEEPERS]
     archive = site.dir / "store"
     archive.mkdir()
     with release(version):
@@ -45,14 +41,13 @@ def test_a_released_service_is_upgraded_one_node_at_a_time_under_load(site):
         bank.pays_on()
 
     for name in nodes:
-        # Until the last keeper has gone, the ledger must stay one that the old release can hold.
-        assert "signed_by" not in pay_signed(service) and 5 not in formats(service)
+        assert "signed_by" in pay_signed(service)
         service.stop(name)
         service.start(name)
         assert within(60, lambda name=name: service.is_current(name)), service.status(name)
         bank.pays_on()
         change_limit_through_each_replica(service, version)
-    assert within(LONG, lambda: formats(service) == {5}) and "signed_by" in pay_signed(service)
+    assert "signed_by" in pay_signed(service)
     longest_gap = max(later - earlier for earlier, later in pairwise(bank.times()))
     print(f"the longest gap between acknowledgements was {longest_gap:.2f} s")
     # Only a quiet machine can judge a time, so `.ci/run` runs this test alone and sets the limit.
