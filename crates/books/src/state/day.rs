@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::accounts::Accounts;
+use super::day_sums::{DaySums, Flow};
 use crate::calendar::Date;
 use crate::closing::{ClosingPlace, Position, Totals};
 use crate::directory::{BankNumber, Directory};
@@ -38,7 +39,7 @@ impl Currency {
 }
 
 /// A bank's number, and a currency in which it has an account.
-type Book = (u16, Currency);
+pub(super) type Book = (u16, Currency);
 
 /// What some transactions add to the day. A payment adds to one number here, and a block's to the state's.
 #[derive(Clone, Debug, Default)]
@@ -67,6 +68,14 @@ impl Flows {
             .or_default();
         *sum = sum.wrapping_add(amount);
     }
+
+    fn list(&self) -> Box<[Flow]> {
+        let flow = |(&(banks, currency), &amount): (&(u32, u64), _)| {
+            let book = ((banks >> 16) as u16, Currency(currency.to_ne_bytes()));
+            ((book, banks as u16), amount)
+        };
+        self.0.iter().map(flow).collect()
+    }
 }
 
 /// Cloning is cheap.
@@ -84,9 +93,7 @@ pub(crate) struct OpenDay {
     /// With its end. `None` until a block has a time.
     pub date: Option<(Date, Time)>,
     pub first: Seqno,
-    openings: BTreeMap<Book, i128>,
-    /// By the payer's book and the payee's bank.
-    paid: BTreeMap<(Book, u16), u128>,
+    sums: DaySums,
     /// The leaves of closings that have had no room in a block yet, each as its kind and its body.
     pub unwritten: VecDeque<(bool, Vec<u8>)>,
 }
@@ -112,35 +119,12 @@ impl OpenDay {
         }
     }
 
-    fn add(&mut self, flows: &Flows) {
-        for (&(banks, currency), amount) in &flows.0 {
-            let (payer, payee) = ((banks >> 16) as u16, banks as u16);
-            let book = (payer, Currency(currency.to_ne_bytes()));
-            if payer == payee {
-                self.openings.entry(book).or_default();
-            } else {
-                let sum = self.paid.entry((book, payee)).or_default();
-                *sum = sum.wrapping_add(*amount);
-            }
-        }
-    }
-
-    /// Adds to each opening position so many times what its bank has gained today.
-    fn shift_openings(&mut self, times: i128) {
-        for (&((payer, currency), payee), paid) in &self.paid {
-            let by = paid.cast_signed().wrapping_mul(times);
-            for (bank, by) in [(payer, by.wrapping_neg()), (payee, by)] {
-                let opening = self.openings.entry((bank, currency)).or_default();
-                *opening = opening.wrapping_add(by);
-            }
-        }
-    }
-
     /// In order of bank and currency.
     pub fn positions(&self, directory: &Directory, held: &HashMap<Book, u128>) -> Vec<Position> {
         let name = |bank| directory.bank_name(BankNumber(bank));
+        let table = self.sums.table();
         let mut totals = HashMap::<Book, BTreeMap<&str, [u128; 2]>>::default();
-        for (&((payer, currency), payee), paid) in &self.paid {
+        for (&((payer, currency), payee), paid) in &table.paid {
             for (side, (bank, other)) in [(payer, payee), (payee, payer)].into_iter().enumerate() {
                 let own = totals.entry((bank, currency)).or_default();
                 own.entry(name(other)).or_default()[side] = *paid;
@@ -166,15 +150,16 @@ impl OpenDay {
                 with: with.collect(),
             }
         };
-        let mut positions = Vec::from_iter(self.openings.iter().map(position));
+        let mut positions = Vec::from_iter(table.openings.iter().map(position));
         positions.sort_by(|a, b| (&a.bank, &a.currency).cmp(&(&b.bank, &b.currency)));
         positions
     }
 
     /// Begins the next day with this one's closing positions.
     pub fn carry_over(&mut self, first: Seqno) {
-        self.shift_openings(1);
-        self.paid.clear();
+        let table = self.sums.table_mut();
+        table.shift_openings(1);
+        table.paid.clear();
         self.first = first;
     }
 
@@ -189,11 +174,12 @@ impl OpenDay {
             }
             sums
         });
-        self.openings.clear();
+        let table = self.sums.table_mut();
+        table.openings.clear();
         for (book, sum) in sums.collect::<Vec<_>>().into_iter().flatten() {
-            *self.openings.entry(book).or_default() += sum;
+            *table.openings.entry(book).or_default() += sum;
         }
-        self.shift_openings(-1);
+        table.shift_openings(-1);
     }
 }
 
@@ -201,7 +187,7 @@ impl State {
     /// Does nothing before format 5.
     pub(crate) fn add_flows(&mut self, flows: &Flows) {
         if let Some(day) = self.days.open.as_mut().filter(|_| !flows.0.is_empty()) {
-            Arc::make_mut(day).add(flows);
+            Arc::make_mut(day).sums.add(flows.list());
         }
     }
 
@@ -217,8 +203,12 @@ impl State {
     /// Checks that the day names only banks that exist, after loading outside bytes.
     pub(super) fn check_day(&self) -> Result<(), Malformed> {
         let fits = |day: &Arc<OpenDay>| {
-            let paid = day.paid.keys().map(|((payer, _), payee)| payer.max(payee));
-            let mut banks = day.openings.keys().map(|(bank, _)| bank).chain(paid);
+            let table = day.sums.table();
+            let paid = table
+                .paid
+                .keys()
+                .map(|((payer, _), payee)| payer.max(payee));
+            let mut banks = table.openings.keys().map(|(bank, _)| bank).chain(paid);
             banks.all(|bank| usize::from(*bank) < self.directory.banks().len())
         };
         (self.days.open.iter().all(fits).then_some(()))

@@ -6,6 +6,7 @@
 pub(crate) mod accounts;
 pub(crate) mod channels;
 pub(crate) mod day;
+mod day_sums;
 pub(crate) mod delta;
 pub(crate) mod holds;
 pub(crate) mod limits;
