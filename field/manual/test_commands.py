@@ -129,6 +129,17 @@ def set_up(site, reader, *edits):
     return service
 
 
+def expect_one_operator_to_make_no_money(service):
+    """He holds the monitoring key, and could collude with any bank but the central one."""
+    for bank in "monitoring", "sudbank":
+        terms = "--dir", service.office, "--bank", bank, "--currency", "EUR"
+        opened = kedge("open-accounts", *terms, "--credit-limit", 1, f"{bank}-1")
+        require(kedge("open-accounts", *terms, f"{bank}-2").ok, "no account")
+        raised = kedge("change-accounts", *terms[:2], f"{bank}-2", "--credit-limit", 1)
+        for done in opened, raised:
+            expect(not done.ok and done.names("cap"), f"no credit for {bank}", done)
+
+
 def test_an_operator_sets_up_a_service_and_survives_each_disaster(site, reader):
     service = set_up(site, reader)
     for file in (service.office / "operators").glob("operator?.*"):
@@ -138,6 +149,7 @@ def test_an_operator_sets_up_a_service_and_survives_each_disaster(site, reader):
         shutil.copy(service.office / f"banks/nordbank.{kind}", site.dir / f"bank.{kind}")
     reader.do(SETUP)
     reader.do(APPROVALS)
+    expect_one_operator_to_make_no_money(service)
 
     reader.places = {
         "https://kedge1.example.com:7400": f"https://127.0.0.1:{service.ports['replica1']}",
