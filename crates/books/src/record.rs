@@ -242,11 +242,14 @@ pub fn changes_bank(leaf: &[u8], bank: &str) -> bool {
     open(leaf).and_then(concerns) == Ok(true)
 }
 
-/// Whether a leaf changes the directory, or an account's limits.
+/// Whether a leaf changes the directory or an account's limits, or opens an account with credit.
 pub fn is_change(leaf: &[u8]) -> bool {
     match open(leaf) {
         Ok((Kind::Change, body)) => {
             ChangeRecord::read(body).is_ok_and(|it| it.change != Change::TimePassed)
+        }
+        Ok((Kind::Account, body)) => {
+            AccountRecord::read_fields(&mut Reader::new(body)).is_ok_and(|it| it.credit_limit > 0)
         }
         other => matches!(other, Ok((Kind::AccountChange, _))),
     }

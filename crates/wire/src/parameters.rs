@@ -53,7 +53,7 @@ pub enum Kinds {
     Settled,
     /// Holds and their endings, confirmations included.
     Holds,
-    /// Changes to keys, nodes, settings and accounts' limits. A bank gets those to its own.
+    /// Changes to keys, nodes, settings and accounts' limits, and accounts opened with credit. A bank gets those to its own.
     Changes,
 }
 

@@ -137,9 +137,16 @@ impl Delta {
         self.seqno
     }
 
-    /// False only if its segment changes neither the directory nor any account's limits.
+    /// False only if its segment has no leaf that [`crate::is_change`].
     pub fn may_have_changes(&self) -> bool {
-        self.format < Format::V5 || !self.directory.is_empty()
+        let gives_credit = |section: &Section| {
+            let mut chunk = Chunk::default();
+            chunk.open(self.part(&section.opened)).is_err()
+                || (0..chunk.len()).any(|slot| chunk.terms.get(slot).credit_limit > 0)
+        };
+        self.format < Format::V5
+            || !self.directory.is_empty()
+            || self.sections.iter().any(gives_credit)
     }
 
     /// The balance that it gives the account of that number, if that changed.
