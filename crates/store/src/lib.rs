@@ -59,7 +59,7 @@ pub use hole::Hole;
 pub use image::{Extent, Fetched, Image};
 pub use log::Log;
 pub use note::{
-    HighWaterMark, LONGEST_NOTE, check_note, encode_note, read_doubled_note, read_note,
+    HighWaterMark, LONGEST_NOTE, Noted, check_note, encode_note, read_doubled_note, read_note,
     read_note_and_more, write_doubled_note, write_note,
 };
 pub use ranges::{RANGES, Ranges};

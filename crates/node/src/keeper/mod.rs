@@ -25,6 +25,7 @@ mod note;
 mod pledging;
 mod recovering;
 mod served;
+mod shares;
 mod silence;
 mod supervisor;
 mod tending;

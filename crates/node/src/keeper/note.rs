@@ -13,7 +13,7 @@ use kedge_protocol::keeper::Standing;
 use kedge_protocol::steps::SignedWithdraw;
 use kedge_rules::fence::Ballot;
 use kedge_rules::keepers::{self, Accepting, Answer, End, NotFenced, Past, Waking};
-use kedge_store::{Disk, Miss, read_note, write_note};
+use kedge_store::{Disk, Noted, write_note};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Epoch, Fingerprint, Hash, Lineage};
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use super::Keeper;
 use super::pledging::Pledger;
+use super::shares;
 use crate::host::Host;
 
 const FILE: &str = "keeper";
@@ -128,13 +129,9 @@ impl NoteFile {
         supplied: Anchor,
     ) -> Result<(Self, Anchor), Refusal> {
         let disk = host.setup.disk.clone();
-        let stored = match read_note::<Note>(&*disk, FILE) {
-            Err(damage) if damage.miss() == Miss::Damaged => {
-                host.alarm(format!("{damage}; the other keepers know what it said"));
-                None
-            }
-            read => read?,
-        };
+        let stored = Noted::<Note>::read(&*disk, FILE).or_lost(|damage| {
+            host.alarm(format!("{damage}; the other keepers know what it said"));
+        })?;
         let mut note = stored.clone().unwrap_or_else(|| Note {
             standing: Standing::empty(host.id, supplied.fingerprint(), epoch_of(&supplied)),
             ended: BTreeSet::new(),
@@ -153,7 +150,9 @@ impl NoteFile {
             (note.standing, note.certificate) = (Standing::empty(host.id, identity, epoch), None);
         }
         let anchor = note.successor_of(&supplied).unwrap_or(supplied);
-        let stored_proofs = read_note::<Proofs>(&*disk, PROOFS_FILE).ok().flatten();
+        let stored_proofs = Noted::<Proofs>::read(&*disk, PROOFS_FILE).or_lost(|damage| {
+            host.alarm(format!("{damage}; this keeper makes it again"));
+        })?;
         let (mut proofs, starts) = (
             stored_proofs.clone().unwrap_or_default(),
             note.standing.starts.clone(),
@@ -215,12 +214,18 @@ impl NoteFile {
         kedge_store::remove_partial_files(&*self.disk)
     }
 
-    /// Blocks.
-    fn update<T>(&self, change: impl FnOnce(&mut Stance) -> T) -> Result<T, Refusal> {
+    /// The outer error is the disk's. After the inner one, nothing has changed. Blocks.
+    fn update<T>(
+        &self,
+        change: impl FnOnce(&mut Stance) -> T,
+    ) -> Result<Result<T, Refusal>, Refusal> {
         let (stored, stored_proofs) = &mut *self.stored.lock();
         let before = self.current.load_full();
         let mut stance = Stance::clone(&before);
         let result = change(&mut stance);
+        if let Err(too_long) = shares::check(&before, &stance) {
+            return Ok(Err(too_long));
+        }
         (stance.proofs.past).note(&stance.note.standing, stance.waking.counts());
         let (note, was_whole) = (&mut stance.note, before.note.is_whole());
         let (identity, is_whole) = (note.standing.identity, note.is_whole());
@@ -247,7 +252,7 @@ impl NoteFile {
             *accepting = Accepting::above(&stance.note.standing);
         }
         self.current.store(Arc::new(stance));
-        Ok(result)
+        Ok(Ok(result))
     }
 
     fn write(&self, name: &str, content: &impl Serialize) -> Result<(), Refusal> {
@@ -289,13 +294,13 @@ impl Keeper {
         let note = self.note.clone();
         let changed = offload(move || note.update(change)).await;
         self.changed.notify_waiters();
-        changed.inspect_err(|cause| self.host.fail(cause.clone()))
+        changed.inspect_err(|cause| self.host.fail(cause.clone()))?
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kedge_store::{LocalDisk, encode_note};
+    use kedge_store::{LocalDisk, encode_note, read_note};
 
     use super::*;
 

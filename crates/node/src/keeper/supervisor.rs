@@ -19,14 +19,12 @@ use tokio_util::sync::CancellationToken;
 use super::following::is_automatic;
 use super::load::LogSource;
 use super::note::Note;
-use super::{Held, Keeper};
+use super::{Held, Keeper, shares};
 
 /// How often the anchor file is read, and how long a failed load waits before the next.
 const INTERVAL: Duration = Duration::from_millis(250);
 /// The same after a restore that failed, which can be costly.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
-/// The note keeps this many recoveries. The ledger has the earlier ones.
-const NOTED_STEPS: usize = 8;
 
 /// One piece of the supervisor's work, which others can call off.
 #[derive(Clone, Default)]
@@ -151,9 +149,10 @@ impl Keeper {
         let ended = Vec::from_iter(ancestors.chain([parent]).filter(|one| *one != next));
         let is_automatic = (lineage.links.last()).is_some_and(|link| is_automatic(&lineage, link));
         let was_an_outage = is_automatic && !lineage.changes_keepers();
+        let noted = shares::part_to_note(&lineage)?;
         self.switch_to(successor, move |note| {
             note.ended.extend(ended);
-            note.lineage = Some(lineage.last(NOTED_STEPS));
+            note.lineage = Some(noted);
         })
         .await?;
         if was_an_outage {

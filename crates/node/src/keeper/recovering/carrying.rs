@@ -18,7 +18,7 @@ use kedge_trust::{Anchor, Endorsement, Lineage, Term};
 use tokio::time::timeout;
 
 use super::recording::EndedEpoch;
-use crate::keeper::Keeper;
+use crate::keeper::{Keeper, shares};
 
 /// For a step that is under way, and again for the others' files. A restore needs neither.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -30,6 +30,8 @@ impl Keeper {
     /// finished even if the caller is called off, as the supervisor's job is on the way.
     pub(in crate::keeper) async fn go_on(&self, lineage: Lineage) -> Result<(), Refusal> {
         let successor = Anchor::from_pem(lineage.certificate.as_bytes())?;
+        // Before the state is taken out of the ledger for it.
+        shares::part_to_note(&lineage)?;
         let keeper = self.this.upgrade().expect("the caller holds it");
         let work = async move {
             let mut slot = timeout(PATIENCE, keeper.recovering.ended.lock()).await.ok();

@@ -19,7 +19,7 @@ use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Code, Fingerprint, Hash, RecoveryPlan, Signed, Term};
 
 use crate::keeper::following::is_automatic;
-use crate::keeper::{Held, Keeper};
+use crate::keeper::{Held, Keeper, shares};
 
 /// More than any two lists have. Further reports are not looked at.
 pub const MOST_WORDS: usize = 256;
@@ -172,6 +172,7 @@ pub fn check_successor(
         is_automatic,
         ..
     } = successor;
+    shares::part_to_note(lineage).map_err(|why| invalid(why.message))?;
     let (certificate, voters) = (
         Anchor::from_pem(lineage.certificate.as_bytes())?,
         successor.replicas(),
