@@ -4,5 +4,6 @@ pub mod config;
 mod engine;
 pub mod host;
 pub mod keeper;
+mod opening;
 pub mod replica;
 mod sealed_history;

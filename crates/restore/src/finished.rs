@@ -251,6 +251,17 @@ impl Finished {
             None => evidence.seqno <= self.head.start.seqno(),
         }
     }
+
+    /// Whether `opening` follows a log with these very transactions in other bytes. No root covers a
+    /// block's header or the entries between blocks, but a manifest has their lengths.
+    pub fn follows_other_bytes(&self, opening: &FirstSegment) -> bool {
+        evidence_in(opening).any(|theirs| {
+            self.unrecorded.iter().any(|own| {
+                let manifest = own.manifest;
+                *own != theirs && *own == Evidence { manifest, ..theirs }
+            })
+        })
+    }
 }
 
 /// The evidence of those `cuts` that `entries` have none for. The rest must agree with theirs.

@@ -4,12 +4,17 @@
 //! evidence for the last cuts of the epoch before. An identity whose log holds no more than this
 //! has not opened.
 
-use kedge_books::{Block, Change, Executor, Reply, Request, Signer, State};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kedge_books::{Block, Change, Executor, Reply, Request, Signer, Stamp, State};
 use kedge_store::{Disk, Entry, EntryId, Head, Index, Membership, Payload, Tail, write_atomic};
-use kedge_trust::{Completeness, Endorsement, Evidence, Format, Link, Seqno, Term};
+use kedge_trust::{
+    BlockHeader, Completeness, Endorsement, Evidence, Format, Link, Seqno, ServiceKey, Term,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Error, evidence_in};
 
 /// The first open segment of an epoch, as yet in memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,13 +79,40 @@ impl FirstSegment {
             ..endorsement(parent, executor.state(), epoch_plan.completeness)
         };
         let link = Link::sign(&claims, &signer.key);
-        let mut requests = vec![
-            Request::Endorsement(link.clone()),
-            Request::Changes(epoch_plan.changes),
-        ];
-        requests.extend(epoch_plan.evidence.into_iter().map(Request::Evidence));
+        let requests = requests_after(&link, epoch_plan.changes, epoch_plan.evidence);
         let head = parent.next_epoch(executor.state().frontier(), signer.key.public(), link);
         Self::sign(executor, signer, head, epoch_plan.membership, &requests)
+    }
+
+    /// Whether [`Self::after`] makes these very entries of `membership` and `changes`, where `executor` stands.
+    /// Its minter chooses only the secret, and the cuts of which it has evidence. The head, the link, the
+    /// signature and those digests are checked as it is stored.
+    pub fn is_made_of(
+        &self,
+        executor: &mut Executor,
+        membership: Membership,
+        changes: Vec<Change>,
+    ) -> bool {
+        let Some((link, block)) = self.head.link.as_ref().zip(self.block()) else {
+            return false;
+        };
+        let cuts = BTreeMap::from_iter(evidence_in(self).map(|it| (it.seqno, it)));
+        let requests = requests_after(link, changes, cuts.into_values());
+        // Only the header's signature depends on the key.
+        let stand_in = Signer {
+            key: Arc::new(ServiceKey::from_seed([0; 32])),
+            ledger: self.head.ledger,
+            epoch: self.head.epoch,
+        };
+        let stamp = Stamp {
+            time: executor.state().time(),
+            secret: block.stamp.map(|it| it.secret).unwrap_or_default(),
+        };
+        let (mut due, _) = executor.execute_stamped(&requests, &stand_in, Term(0), stamp);
+        executor.rollback();
+        let header = std::mem::replace(&mut due.signature, block.signature.clone());
+        BlockHeader::peek(&header).ok() == BlockHeader::peek(&block.signature).ok()
+            && self.entries == entries(membership, due)
     }
 
     fn sign(
@@ -153,6 +185,19 @@ pub(crate) fn endorsement(parent: &Head, end: &State, completeness: Completeness
         completeness,
         operators_replaced: false,
     }
+}
+
+fn requests_after(
+    link: &Link,
+    changes: Vec<Change>,
+    evidence: impl IntoIterator<Item = Evidence>,
+) -> Vec<Request> {
+    let first = [
+        Request::Endorsement(link.clone()),
+        Request::Changes(changes),
+    ];
+    let evidence = evidence.into_iter().map(Request::Evidence);
+    first.into_iter().chain(evidence).collect()
 }
 
 fn entries(membership: Membership, block: Block) -> Vec<Entry> {

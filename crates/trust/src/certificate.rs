@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, SanType, SubjectPublicKeyInfo,
+    Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SanType, SignatureAlgorithm, SigningKey,
+    SubjectPublicKeyInfo,
 };
 use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::{self, PemObject};
@@ -156,6 +157,16 @@ impl Anchor {
         (!notes.is_empty() && is_sound(&certificate)).then_some(notes)
     }
 
+    /// Whether this is, byte for byte, what [`ServiceKey::anchor_in`] makes with its key.
+    pub fn is_minted_as(&self, scope: Option<Scope>, named: Named<'_>, epoch: Epoch) -> bool {
+        let der = certificate_from_pem(self.pem.as_bytes()).unwrap_or_default();
+        x509_parser::parse_x509_certificate(&der).is_ok_and(|(_, own)| {
+            let signer = Replayed(self.key, &own.signature_value.data);
+            let notes = notes_naming(scope, named, epoch);
+            self.has_signed(&own) && *self.pem == self_signed((self.key, &signer), notes)
+        })
+    }
+
     /// Whether this identity signed the DER `certificate`.
     pub fn has_issued(&self, certificate: &[u8]) -> bool {
         x509_parser::parse_x509_certificate(certificate).is_ok_and(|(_, it)| self.has_signed(&it))
@@ -258,11 +269,7 @@ impl ServiceKey {
     }
 
     fn certificate_with(&self, notes: impl IntoIterator<Item = String>) -> String {
-        let mut params = self.authority();
-        let name = |note: String| SanType::URI(note.try_into().expect("it is ASCII"));
-        params.subject_alt_names = notes.into_iter().map(name).collect();
-        let certificate = params.self_signed(&self.pair);
-        certificate.expect("the parameters are valid").pem()
+        self_signed((self.public(), &self.pair), notes)
     }
 
     /// This identity as an anchor.
@@ -292,28 +299,8 @@ impl ServiceKey {
     }
 
     /// The same for a successor, whose certificate also gives the `scope` of its orders.
-    pub fn anchor_in(
-        &self,
-        scope: Option<Scope>,
-        (roster, policy, keepers): (&Roster, Option<&Policy>, Option<&KeeperList>),
-        epoch: Epoch,
-    ) -> Anchor {
-        let import = scope.map(|scope| match scope.import {
-            Some(link) => format!("{IMPORT_NOTE}{link}"),
-            None => format!("{IMPORT_NOTE}{NO_IMPORT}"),
-        });
-        let drill = scope.filter(|it| it.is_drill).map(|_| DRILL_NOTE.into());
-        let notes = [
-            format!("{LEDGER_NOTE}{}:epoch:{epoch}", roster.ledger),
-            format!("{ROSTER_NOTE}{}", roster.hash()),
-        ];
-        let policy = policy.map(|policy| format!("{POLICY_NOTE}{}", policy.hash()));
-        let list = keepers.map(|list| format!("{KEEPER_LIST_NOTE}{}", list.hash()));
-        let urls = (keepers.iter().flat_map(|list| &list.keepers))
-            .filter(|keeper| keeper.url.bytes().all(|byte| byte.is_ascii_graphic()))
-            .map(|keeper| format!("{KEEPER_NOTE}{}", keeper.url));
-        let notes = notes.into_iter().chain(policy).chain(list).chain(urls);
-        let notes = notes.chain(import).chain(drill);
+    pub fn anchor_in(&self, scope: Option<Scope>, named: Named<'_>, epoch: Epoch) -> Anchor {
+        let notes = notes_naming(scope, named, epoch);
         Anchor {
             key: self.public(),
             pem: self.certificate_with(notes).into(),
@@ -341,23 +328,79 @@ impl ServiceKey {
             params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
             params.use_authority_key_identifier_extension = true;
             let subject = SubjectPublicKeyInfo::from_der(subject_spki_der)?;
-            params.signed_by(&subject, &Issuer::new(self.authority(), &self.pair))
+            params.signed_by(&subject, &Issuer::new(authority(self.public()), &self.pair))
         };
         issue()
             .map(|certificate| certificate.der().to_vec())
             .map_err(|error| Error::Certificate(format!("cannot issue one for {hosts:?}: {error}")))
     }
+}
 
-    fn authority(&self) -> CertificateParams {
-        let mut params = CertificateParams::default();
-        let name = format!("Kedge service {:.32}", self.public().fingerprint());
-        params.distinguished_name = common_name(&name);
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![
-            KeyUsagePurpose::KeyCertSign,
-            KeyUsagePurpose::DigitalSignature,
-        ];
-        params
+/// The first roster, policy and list of keepers that a certificate names.
+type Named<'a> = (&'a Roster, Option<&'a Policy>, Option<&'a KeeperList>);
+
+fn notes_naming(
+    scope: Option<Scope>,
+    (roster, policy, keepers): Named<'_>,
+    epoch: Epoch,
+) -> Vec<String> {
+    let import = scope.map(|scope| match scope.import {
+        Some(link) => format!("{IMPORT_NOTE}{link}"),
+        None => format!("{IMPORT_NOTE}{NO_IMPORT}"),
+    });
+    let drill = scope.filter(|it| it.is_drill).map(|_| DRILL_NOTE.into());
+    let notes = [
+        format!("{LEDGER_NOTE}{}:epoch:{epoch}", roster.ledger),
+        format!("{ROSTER_NOTE}{}", roster.hash()),
+    ];
+    let policy = policy.map(|policy| format!("{POLICY_NOTE}{}", policy.hash()));
+    let list = keepers.map(|list| format!("{KEEPER_LIST_NOTE}{}", list.hash()));
+    let urls = (keepers.iter().flat_map(|list| &list.keepers))
+        .filter(|keeper| keeper.url.bytes().all(|byte| byte.is_ascii_graphic()))
+        .map(|keeper| format!("{KEEPER_NOTE}{}", keeper.url));
+    let notes = notes.into_iter().chain(policy).chain(list).chain(urls);
+    notes.chain(import).chain(drill).collect()
+}
+
+fn self_signed(
+    (key, signer): (PublicKey, &impl SigningKey),
+    notes: impl IntoIterator<Item = String>,
+) -> String {
+    let mut params = authority(key);
+    let name = |note: String| SanType::URI(note.try_into().expect("it is ASCII"));
+    params.subject_alt_names = notes.into_iter().map(name).collect();
+    let certificate = params.self_signed(signer);
+    certificate.expect("the parameters are valid").pem()
+}
+
+fn authority(key: PublicKey) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    let name = format!("Kedge service {:.32}", key.fingerprint());
+    params.distinguished_name = common_name(&name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![
+        KeyUsagePurpose::KeyCertSign,
+        KeyUsagePurpose::DigitalSignature,
+    ];
+    params
+}
+
+/// Stands in for a private key, with the one signature that it is known to have made.
+struct Replayed<'a>(PublicKey, &'a [u8]);
+
+impl PublicKeyData for Replayed<'_> {
+    fn der_bytes(&self) -> &[u8] {
+        &self.0.0
+    }
+
+    fn algorithm(&self) -> &'static SignatureAlgorithm {
+        &rcgen::PKCS_ED25519
+    }
+}
+
+impl SigningKey for Replayed<'_> {
+    fn sign(&self, _: &[u8]) -> std::result::Result<Vec<u8>, rcgen::Error> {
+        Ok(self.1.to_vec())
     }
 }
 

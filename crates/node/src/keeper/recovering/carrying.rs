@@ -90,7 +90,10 @@ impl Keeper {
         let goal = (held.log.ledger.identity, end);
         let ended = match earlier.filter(|it| it.ends_at(end)) {
             Some(ended) => ended,
-            None => self.end_epoch(goal, |_| Some(log), &fellows).await.ok()?,
+            None => (self
+                .end_epoch(goal, |_| Some(log), self.supply_of(&fellows))
+                .await)
+                .ok()?,
         };
         let (stored, ended) = self.store(ended, successor, opening).await;
         let unfit = |why: &_| tracing::warn!("the successor is restored from files: {why}");

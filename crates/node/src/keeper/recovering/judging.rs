@@ -1,9 +1,9 @@
 //! Checks the signatures on what a recovery shows a keeper. The decisions are those of
 //! [`kedge_rules::approvals`], [`kedge_rules::keepers`] and [`kedge_rules::opening`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_books::{Directory, Proposal};
+use kedge_books::{Directory, Member, Proposal};
 use kedge_local::changes_in;
 use kedge_protocol::Refusal;
 use kedge_protocol::statements::certificate_hash;
@@ -14,8 +14,7 @@ use kedge_rules::fence::Ballot;
 use kedge_rules::keepers::{self, Choice, End, Grounds, Reports};
 use kedge_rules::opening::{Opening, may_record_cut};
 use kedge_rules::quorum::Quorum;
-use kedge_store::{Entry, ReplicaId};
-use kedge_trust::leaf::{self, Kind};
+use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Fingerprint, Hash, RecoveryPlan, Signed, Term};
 
 use crate::keeper::following::is_automatic;
@@ -30,6 +29,8 @@ pub struct Chosen {
     pub reports: Reports,
     /// The hash of an earlier attempt's successor, which may be final.
     pub adopted: Option<Hash>,
+    /// The listed keepers that the recovery names as having the log, the best first.
+    pub sources: Vec<Member>,
 }
 
 impl Keeper {
@@ -110,6 +111,9 @@ pub fn choose(held: &Held, grounds: &KeeperGrounds, is_automatic: bool) -> Resul
     listed.extend(known.iter().flat_map(|word| word.report.keepers.voters()));
     words.retain(|id, _| listed.contains(id));
     let reports = Reports::from_iter(words.iter().map(|(id, word)| (*id, word.report.clone())));
+    let mut unnamed = BTreeSet::from_iter(reports.keys().copied());
+    let mut sources = grounds.sources.clone();
+    sources.retain(|it| unnamed.remove(&ReplicaId::of(&it.key)));
     let holder = grounds.sources.first().map(|it| ReplicaId::of(&it.key));
     let choice = match is_automatic {
         true => keepers::choose(identity, &reports, false),
@@ -120,6 +124,7 @@ pub fn choose(held: &Held, grounds: &KeeperGrounds, is_automatic: bool) -> Resul
             .map_err(|_| invalid("the keepers' reports do not prove any log to be whole"))?,
         adopted: kedge_rules::fence::adopted(words.values().flat_map(|it| &it.fence)).copied(),
         reports,
+        sources,
     })
 }
 
@@ -157,7 +162,7 @@ pub fn check_accepted(
 }
 
 /// Refuses `successor` unless it is what the `plan`, the `choice` and the `directory` at its end allow.
-/// That it follows from the chosen log is checked as it is stored.
+/// All else is [made again](super::remaking), or checked as it is stored.
 pub fn check_successor(
     directory: &Directory,
     choice: &Choice,
@@ -206,15 +211,6 @@ pub fn check_successor(
         return Err(invalid(
             "too few of its replicas say that they minted and stored its key",
         ));
-    }
-    let opens = |leaf: &[u8]| {
-        matches!(
-            leaf::kind(leaf),
-            Some(Kind::Endorsement | Kind::Change | Kind::Evidence)
-        )
-    };
-    if !(opening.entries.iter().filter_map(Entry::block)).all(|block| block.records().all(opens)) {
-        return Err(invalid("its opening touches accounts"));
     }
     let mut cuts = evidence_in(opening).filter(|_| *is_automatic);
     if !cuts.all(|it| may_record_cut(directory, it.seqno, choice.end.seqno)) {

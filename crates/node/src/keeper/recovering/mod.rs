@@ -11,6 +11,7 @@ mod carrying;
 mod fencing;
 mod judging;
 mod recording;
+mod remaking;
 mod reporting;
 mod withdrawing;
 

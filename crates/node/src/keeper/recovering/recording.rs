@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use kedge_books::{Directory, Member};
-use kedge_local::{Goal, Loaded};
+use kedge_local::{Goal, Loaded, Supply};
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{
     Acceptance, KeeperAccept, KeeperGrounds, KeeperRecord, KeeperRecorded,
@@ -23,7 +23,7 @@ use kedge_trust::{Anchor, Chain, Code, Fingerprint, Lineage, Pins, Route, Signed
 use tokio::time::sleep;
 
 use super::judging::{self, Chosen};
-use super::{Runner, refusal_of};
+use super::{Runner, refusal_of, remaking};
 use crate::keeper::{Held, Keeper};
 
 const HEAD_START: Duration = Duration::from_millis(200);
@@ -64,8 +64,7 @@ impl Keeper {
     ) -> Result<(), Refusal> {
         let mut slot = self.recovering.ended.lock().await;
         let chosen = self.admit(runner, identity, grounds).await?;
-        let (choice, has_rivals) = (&chosen.choice, chosen.choice.has_rivals);
-        (self.reach(&mut slot, (choice, has_rivals), grounds).await).map(drop)
+        (self.reach(&mut slot, &chosen.choice, &chosen.sources).await).map(drop)
     }
 
     pub(super) fn accept_successor(
@@ -100,6 +99,7 @@ impl Keeper {
             choice,
             reports,
             adopted,
+            sources,
         } = self.admit(runner, identity, &grounds).await?;
         let (ballot, anchor) = (
             grounds.ballot,
@@ -121,10 +121,7 @@ impl Keeper {
             _ => {}
         }
         let first = judging::choice_behind(&*self.held(&identity)?, &successor)?;
-        let has_rivals = first.has_rivals || choice.has_rivals;
-        let directory = self
-            .reach(&mut slot, (&first, has_rivals), &grounds)
-            .await?;
+        let directory = self.reach(&mut slot, &first, &sources).await?;
         if let Runner::Operator(key) = runner
             && is_of_this_attempt
         {
@@ -136,11 +133,25 @@ impl Keeper {
             false => self.approved_plan((&held, &directory), (first.end, true), approval)?,
         };
         judging::check_successor(&directory, &first, plan, &successor)?;
+        let mut ended = slot.take().expect("the chosen log was reached");
+        let (parent, shown) = (self.anchor.load_full(), successor.clone());
+        let remake = move || (remaking::check(&mut ended.finished, &parent, &shown), ended);
+        let (remade, ended) = offload(remake).await;
+        *slot = Some(ended);
+        remade?;
         // The format is checked as the opening is stored.
         if needs_acceptances(runner.is_automatic(), successor.opening.head.format) {
             judging::check_accepted(&choice, (ballot, successor.hash()), acceptances)?;
         }
-        let ended = slot.take().expect("the chosen log was reached");
+        // Otherwise any listed node could have every keeper drop its state, and restore another.
+        if !runner.is_automatic() {
+            let goal = (identity, first.end);
+            (self.take_minters_bytes(&mut slot, goal, &successor.opening, &sources)).await;
+        }
+        let ended = slot.take().ok_or_else(|| {
+            let message = "no other keeper gives it the log that the new replicas have restored";
+            Refusal::new(Code::LogUnavailable, message)
+        })?;
         let (stored, ended) = self.store(ended, &anchor, successor.opening.clone()).await;
         *slot = Some(ended);
         stored?;
@@ -243,21 +254,22 @@ impl Keeper {
         if runner.is_automatic() && self.runner().map(Runner::Node) != Some(runner) {
             return Err(Refusal::superseded());
         }
+        let chosen = judging::choose(&held, grounds, runner.is_automatic())?;
         // The others may have moved, and it cannot wake without them.
-        (grounds.sources.iter()).for_each(|keeper| self.host.addresses.learn(keeper));
-        judging::choose(&held, grounds, runner.is_automatic())
+        (chosen.sources.iter()).for_each(|keeper| self.host.addresses.learn(keeper));
+        Ok(chosen)
     }
 
     /// Ends the epoch with the chosen log, into `slot`, and gives the directory there.
     ///
-    /// It syncs and executes that log as its own. One on another branch cannot, and is not needed unless the
-    /// choice `has_rivals`. It then restores the log beside its own, which stays until the successor is final.
-    /// If it gave that up, and the run were killed, the next would find no rival and say that nothing is lost.
+    /// It syncs and executes that log as its own. One that cannot, since it is on another branch or the
+    /// entries do not come, restores the log from the files of the `sources`. Its own stays until the successor
+    /// is final. If it gave a branch up, and the run were killed, the next would say that nothing is lost.
     async fn reach(
         &self,
         slot: &mut Option<EndedEpoch>,
-        (choice, has_rivals): (&Choice, bool),
-        grounds: &KeeperGrounds,
+        choice: &Choice,
+        sources: &[Member],
     ) -> Result<Arc<Directory>, Refusal> {
         if let Some(ended) = slot.as_ref().filter(|ended| ended.end == choice.end) {
             let directory = ended.directory.clone();
@@ -266,44 +278,65 @@ impl Keeper {
         *slot = None;
         self.end_rest().await?;
         let held = self.until_held(&choice.identity).await?;
-        self.fetch_from_any(&held, choice.end, grounds).await;
+        self.fetch_from_any(&held, choice.end, sources).await;
         let executed = held.log.settle().await.sound_end();
         let is_own =
             executed >= Some(choice.end) && held.holds(choice.end.checkpoint()).await == Some(true);
-        if !is_own && !has_rivals {
-            let message = format!(
-                "no other keeper gives it the log up to seqno {}",
-                choice.end.seqno
-            );
-            return Err(Refusal::new(Code::LogUnavailable, message));
-        }
         let (goal, log) = ((choice.identity, choice.end), |own: Option<_>| {
             own.filter(|_| is_own)
         });
-        let ended = self.end_epoch(goal, log, &grounds.sources).await?;
+        let ended = self.end_epoch(goal, log, self.supply_of(sources)).await?;
         Ok(slot.insert(ended).directory.clone())
     }
 
+    /// Ends the epoch again with each source's own files, while `opening` follows other bytes than `slot`.
+    ///
+    /// An intruder gives each keeper the same block under another header. Each works out other evidence
+    /// for the same root, and would refuse every opening but one that was made from its own log.
+    async fn take_minters_bytes(
+        &self,
+        slot: &mut Option<EndedEpoch>,
+        goal: (Fingerprint, End),
+        opening: &FirstSegment,
+        sources: &[Member],
+    ) {
+        for source in sources {
+            if slot
+                .as_ref()
+                .is_some_and(|it| !it.finished.follows_other_bytes(opening))
+            {
+                return;
+            }
+            *slot = None;
+            let is_own = source.key == self.host.setup.key;
+            let mut supply = self.supply_of(std::slice::from_ref(source));
+            supply.own.retain(|_| is_own);
+            let ended = self.end_epoch(goal, |own| own.filter(|_| is_own), supply);
+            let unread = |why: &_| tracing::warn!("the log of {} is not taken: {why}", source.name);
+            *slot = ended.await.inspect_err(unread).ok();
+        }
+    }
+
     /// Syncs the log up to `end`. Each source has a head start on the next, so a silent one costs only that.
-    async fn fetch_from_any(&self, held: &Held, end: End, grounds: &KeeperGrounds) {
+    async fn fetch_from_any(&self, held: &Held, end: End, sources: &[Member]) {
         let fetch = async |(place, source): (u32, &Member)| {
             if place > 0 {
                 sleep(HEAD_START * place).await;
             }
             self.fetch_if(held, source, end, || true).await;
         };
-        let sources = (0..).zip(self.others_among(&grounds.sources));
+        let sources = (0..).zip(self.others_among(sources));
         let mut fetches = FuturesUnordered::from_iter(sources.map(fetch));
         while fetches.next().await.is_some() && held.log.end().seqno < end.seqno {}
     }
 
     /// Ends the epoch of `identity` at `end`, with the `log` that is made of the keeper's own, or else
-    /// with one of the `sources`.
+    /// with one from the `supply`.
     pub(super) async fn end_epoch(
         &self,
         (identity, end): (Fingerprint, End),
         log: impl FnOnce(Option<Tail>) -> Option<Tail>,
-        sources: &[Member],
+        supply: Supply,
     ) -> Result<EndedEpoch, Refusal> {
         self.begin_rest(identity).await?;
         let goal = Goal {
@@ -322,10 +355,9 @@ impl Keeper {
         let drafting = own
             .as_ref()
             .and_then(|own| self.ledger.begin_draft(own, goal.end));
-        let others = self.files_of(self.others_among(sources), &self.stopping);
         let mut finished = self
             .ledger
-            .end_epoch(goal, own, async |_| None, self.supply(others, true))
+            .end_epoch(goal, own, async |_| None, supply)
             .await?;
         finished.draft = OptionFuture::from(drafting)
             .await
@@ -337,6 +369,11 @@ impl Keeper {
             finished,
             stored: None,
         })
+    }
+
+    pub(super) fn supply_of(&self, keepers: &[Member]) -> Supply {
+        let others = self.files_of(self.others_among(keepers), &self.stopping);
+        self.supply(others, true)
     }
 
     fn others_among<'a>(&self, keepers: &'a [Member]) -> Vec<&'a Member> {

@@ -14,18 +14,17 @@ use kedge_rules::keepers::listing;
 use kedge_rules::opening::may_record_cut;
 use kedge_store::{Membership, ReplicaId};
 use kedge_trust::{
-    Anchor, BanksFollow, Chain, Completeness, Epoch, Fingerprint, Format, Hash, KeeperList,
-    LedgerId, Lineage, LineageRecords, Link, Policy, PublicKey, Roster, RosterEntry, Scope,
-    Signature, Signed, Statement,
+    Anchor, BanksFollow, Chain, Completeness, Epoch, Fingerprint, Format, Hash, Link, Roster,
+    RosterEntry, Signature, Signed, Statement,
 };
 
 use super::{approvals, bridging};
-use crate::engine::changes_between;
 use crate::host::Host;
-use crate::replica::operators::{NewOperators, changes_in};
-
-/// How many recoveries back a replica that stays behind can answer for.
-const MINTED_STEPS: usize = 100;
+use crate::opening::{
+    Inputs, add_first_keepers, add_first_policy, change_of_seats, changed, last_steps, scope,
+    with_roster,
+};
+use crate::replica::operators::NewOperators;
 
 /// The changes that make the directory name exactly these replicas and `operators`, around the
 /// operator's own.
@@ -177,14 +176,6 @@ fn place_replicas(old: &Directory, step: &Mint, changes: &mut Vec<Change>) {
     changes.extend((old.sites_needed() > 1).then_some(Change::SitesNeeded(1)));
 }
 
-/// The changes that give the seats to `replicas`, and keep every other listed node as a spare.
-fn change_of_seats(old: &Directory, replicas: &[Member]) -> Vec<Change> {
-    let seated = old.spares().filter(|spare| replicas.contains(spare));
-    let unseated = old.replicas().filter(|replica| !replicas.contains(replica));
-    let seated = seated.cloned().map(Change::AddReplica);
-    (seated.chain(unseated.cloned().map(Change::AddSpare))).collect()
-}
-
 /// The keepers that a leader's `changes` ask for, unless the operators have named others since.
 fn next_keepers(old: &Directory, parent: &Anchor, changes: &[Change]) -> Option<Vec<RosterEntry>> {
     let next = changes.iter().filter_map(|change| match change {
@@ -218,35 +209,23 @@ pub fn mint(
         finished.executor.committed().directory(),
         signer.key.public(),
     );
-    let (mut records, roster) =
-        with_roster(finished, parent, &step.lineages, identity, &step.replicas);
     let mut changes = match operators {
         Some(operators) => opening_changes(&directory, &step, operators),
         None => change_of_seats(&directory, &step.replicas),
     };
-    for change in &changes {
-        if let Change::Plan(approved) = change {
-            records.add_plan(approved);
-        }
-    }
     if operators.is_some() && finished.executor.committed().format() >= Format::V3 {
         place_replicas(&directory, &step, &mut changes);
     }
-    changes.retain(|change| !change.is_lineage());
-    // Format 1 cannot record them, so there they wait in the replicas' notes for the upgrade.
-    if finished.executor.committed().format() >= Format::V2 {
-        changes.extend(changes_between(directory.lineage(), &records));
-    }
     let next = (operators.is_none()).then(|| next_keepers(&directory, parent, &step.changes));
     let own = directory.keeper_list(&parent.fingerprint());
-    let inherited = next.flatten().or(own.map(|list| list.keepers.clone()));
-    let keepers = add_first_keepers(
-        &directory,
-        inherited,
-        &mut changes,
-        (ledger, identity.fingerprint()),
-    );
-    let policy = add_first_policy(&directory, &mut changes, identity.fingerprint());
+    let inputs = Inputs {
+        identity,
+        replicas: &step.replicas,
+        keepers: next.flatten().or(own.map(|list| list.keepers.clone())),
+        noted: &step.lineages,
+        changes,
+    };
+    let (changes, names) = inputs.complete(finished, parent);
     let mut epoch_plan = EpochPlan {
         // An import says so even under the same operators, or a test copy's orders would pay in the original.
         operators_replaced: operators.is_some_and(|it| it.are_replaced || step.replace_keys),
@@ -257,14 +236,12 @@ pub fn mint(
         .retain(|it| operators.is_some() || may_record_cut(&directory, it.seqno, end));
     let opening = finished.succeed_by(&signer, epoch_plan)?;
     host.setup.vault.put(&signer.key)?;
-    let links = [finished.chain.links(), opening.head.link.as_slice()].concat();
-    let named = (&roster, policy.as_ref(), keepers.as_ref());
-    let successor = (signer.key).anchor_in(Some(Scope::of(ledger, &links)), named, epoch);
+    let successor = (signer.key).anchor_in(Some(scope(finished, &opening)), names.all(), epoch);
     let minter = host.setup.key;
     let installation = installation(&successor, &opening, *log, minter);
     Ok(Minted {
         certificate: successor.pem().into(),
-        lineage: last_steps(records, &successor, &finished.chain, &opening),
+        lineage: last_steps(names.records, &successor, &finished.chain, &opening),
         installation: Signed::by(&host.setup.own_key, installation),
         opening,
     })
@@ -308,111 +285,6 @@ pub fn install(
         durable_state.note_lineage(lineage.last(NOTED_STEPS));
     })?;
     Ok((chain, agrees.then(|| host.setup.own_key.sign(&own))))
-}
-
-/// Ends the `changes` that open `identity` with its first policy, if it has one. Where they leave
-/// too few operators to approve, as after root replaced them, banks follow no approvals any more.
-fn add_first_policy(
-    before: &Directory,
-    changes: &mut Vec<Change>,
-    identity: Fingerprint,
-) -> Option<Policy> {
-    let after = changed(before, changes);
-    if (after
-        .banks_follow()
-        .check(after.threshold().needed, after.operators().len()))
-    .is_err()
-    {
-        changes.push(Change::BanksFollow(BanksFollow::Lossless));
-        return None;
-    }
-    let policy = after.due_policy(identity)?;
-    changes.push(Change::Policy(Signed::new(policy.clone()).into()));
-    Some(policy)
-}
-
-/// Adds to the `changes` that open `identity` its first list of keepers, if it has one. That names
-/// the `inherited` keepers, unless the opening itself changes who they are.
-fn add_first_keepers(
-    before: &Directory,
-    inherited: Option<Vec<RosterEntry>>,
-    changes: &mut Vec<Change>,
-    (ledger, identity): (LedgerId, Fingerprint),
-) -> Option<KeeperList> {
-    let after = changed(before, changes);
-    let is_of_keepers =
-        |it: &Change| matches!(it, Change::AddKeeper(_) | Change::RemoveKeeper { .. });
-    let keepers = match changes.iter().any(is_of_keepers) {
-        true => after.keepers().map(Into::into).collect(),
-        false => inherited?,
-    };
-    let last = after.lineage().last_keeper_list();
-    let list = (!keepers.is_empty()).then(|| KeeperList::after(last, ledger, identity, keepers))?;
-    changes.push(Change::KeeperList(Signed::new(list.clone()).into()));
-    Some(list)
-}
-
-fn changed(before: &Directory, changes: &[Change]) -> Directory {
-    let mut after = before.clone();
-    for change in changes {
-        let _refused_with_the_opening = after.apply(change);
-    }
-    after
-}
-
-/// The records at the end of `parent`'s epoch, followed by the first roster of `identity`.
-fn with_roster(
-    finished: &Finished,
-    parent: &Anchor,
-    noted: &[Lineage],
-    identity: PublicKey,
-    replicas: &[Member],
-) -> (LineageRecords, Roster) {
-    let mut records = finished.executor.committed().directory().lineage().clone();
-    noted.iter().for_each(|one| records.complete(parent, one));
-    let (ledger, entries) = (finished.head().ledger, replicas.iter().map(Into::into));
-    let last = records.last_roster();
-    let roster = Roster::after(last, ledger, identity.fingerprint(), entries.collect());
-    let _unfit_if_the_identity_is_old = records.add_roster(&Signed::new(roster.clone()));
-    (records, roster)
-}
-
-/// Its last plan lacks the word on what opened only if it is the `successor`'s own.
-fn last_steps(
-    mut records: LineageRecords,
-    successor: &Anchor,
-    earlier: &Chain,
-    opening: &FirstSegment,
-) -> Lineage {
-    let changes = changes_in(opening.tail().entries());
-    let changes = Vec::from_iter(changes.into_iter().map(|(_, change)| change));
-    let approval = changes.iter().find_map(|change| match change {
-        Change::Approved(approval) => Some(&approval.statement),
-        _ => None,
-    });
-    for change in &changes {
-        match change {
-            Change::Plan(approved) => _ = records.add_plan(approved),
-            Change::Policy(policy) => _ = records.add_policy(policy),
-            Change::KeeperList(list) => _ = records.add_keeper_list(list),
-            _ => {}
-        }
-    }
-    let skipped = earlier.links().len().saturating_sub(MINTED_STEPS - 1);
-    let links = earlier
-        .links()
-        .iter()
-        .skip(skipped)
-        .chain(&opening.head.link);
-    let mut lineage = records.lineage(successor, &Vec::from_iter(links.cloned()));
-    // Seats that follow a killed run's successor by themselves never say that its plan opened. After two
-    // such runs, every later identity would be judged by the seats of the first one's plan.
-    while (lineage.plans.last()).is_some_and(|last| {
-        lineage.opened_under(last).is_none() && Some(&last.approval.statement) != approval
-    }) {
-        lineage.plans.pop();
-    }
-    lineage
 }
 
 fn installation(

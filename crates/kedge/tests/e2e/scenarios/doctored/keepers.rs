@@ -1,5 +1,6 @@
 //! The service key, every replica's key and one operator's, in the hands of changed programs.
 
+mod openings;
 mod unattended;
 
 use std::fs;

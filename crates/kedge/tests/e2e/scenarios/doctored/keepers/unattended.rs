@@ -3,12 +3,10 @@
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
-use kedge_node::host::{KeyFolder, Vault};
 use kedge_protocol::TypedCall;
 use kedge_protocol::keeper::{AwaitSilence, Plea, Probe};
-use kedge_protocol::steps::{AcceptedRecord, KeeperAccept};
-use kedge_store::Payload;
-use kedge_trust::{BlockHeader, Evidence, Seqno, Silence, leaf};
+use kedge_protocol::steps::{Acceptance, AcceptedRecord, KeeperAccept};
+use kedge_trust::Silence;
 use rustix::process::Signal;
 
 use super::*;
@@ -66,33 +64,26 @@ impl Intruder {
         })
     }
 
-    /// Has the opening's digests stand for a cut that no keeper can work out any more.
-    fn with_an_old_cut(&self, mut successor: KeptSuccessor) -> KeptSuccessor {
-        let (head, entry) = (
-            &successor.opening.head,
-            successor.opening.entries.last_mut().unwrap(),
-        );
-        let mut block = entry.block().unwrap().clone();
-        let last = block.records().last().unwrap();
-        let old = Evidence {
-            seqno: Seqno(0),
-            ..Evidence::decode(leaf::body(last)).unwrap()
+    /// What the keepers that made `others` would have said of `successor`, had they been asked first.
+    fn acceptances_of(
+        &self,
+        successor: &KeptSuccessor,
+        others: &[Signed<Acceptance>],
+    ) -> Vec<Signed<Acceptance>> {
+        let sign = |(keeper, other): (&Node, &Signed<Acceptance>)| {
+            let key = fs::read(keeper.data.with_file_name("node.key")).unwrap();
+            let said = Acceptance {
+                successor: successor.hash(),
+                ..other.statement.clone()
+            };
+            Signed::by(&OwnKey::from_pem(&key).unwrap(), said)
         };
-        let record = [&last[..leaf::HEADER_LEN], &old.encode()].concat();
-        let before = &block.records[..block.records.len() - last.len() - 2];
-        block.records = [before, &(record.len() as u16).to_le_bytes(), &record]
-            .concat()
-            .into();
-        let mut tree = head.start.clone();
-        block.leaf_hashes().into_iter().for_each(|it| tree.push(it));
-        let header = BlockHeader {
-            root: tree.root(),
-            ..BlockHeader::peek(&block.signature).unwrap()
-        };
-        let keys = KeyFolder(self.cluster.replicas()[0].data.parent().unwrap().into());
-        block.signature = header.sign(&keys.get(&head.key.fingerprint()).unwrap());
-        entry.payload = Payload::Block(block.into());
-        successor
+        self.cluster
+            .keepers()
+            .iter()
+            .zip(others)
+            .map(sign)
+            .collect()
     }
 
     /// No true node starts a recovery during `work`.
@@ -154,7 +145,7 @@ fn by_falling_silent_he_drops_no_payment_lists_no_node_and_gets_no_rival_success
         ];
         let mut false_ones = Vec::from(changes.map(|change| mint(ahead, &[change])));
         false_ones.push(mint(behind, &[]));
-        false_ones.push(intruder.with_an_old_cut(mint(ahead, &[])));
+        false_ones.extend(intruder.doctored(&mint(ahead, &[])));
         let sound = [(); 2].map(|()| mint(ahead, &[]));
         intruder.cluster.replicas().iter().for_each(Node::kill);
         (false_ones, sound)
@@ -190,9 +181,8 @@ fn by_falling_silent_he_drops_no_payment_lists_no_node_and_gets_no_rival_success
         let step = intruder.recording(&reports, successor).under(identity);
         intruder.as_replica(keeper, &step).map(drop)
     };
-    for successor in &false_ones {
-        assert_eq!(record(&keepers[0], successor), Err(Code::OpeningInvalid));
-    }
+    let verdicts = Vec::from_iter(false_ones.iter().map(|it| record(&keepers[0], it)));
+    assert_eq!(verdicts, vec![Err(Code::OpeningInvalid); false_ones.len()]);
     // Nor does a keeper's key pass his run off as the operators', who may seat anyone.
     let step = intruder.forged_record(&reports, false_ones.last().unwrap());
     let forged = intruder.as_replica(&keepers[2], &step.under(identity));
@@ -223,6 +213,20 @@ fn by_falling_silent_he_drops_no_payment_lists_no_node_and_gets_no_rival_success
     assert_eq!(record(&keepers[4], &rival), Err(Code::Interrupted));
     assert_eq!(record_by(&keepers[4], &rival, &few), Err(Code::Interrupted));
     assert_eq!(record_by(&keepers[0], &whole, &most), Ok(()));
+
+    // Nor does he fill a keeper's note with what nobody reads.
+    let mut padded = intruder.recording(&reports, &whole);
+    let padding = kedge_trust::Signature {
+        key: vec![0; 17 << 20].into(),
+        signature: Default::default(),
+    };
+    padded.successor.installation.signatures.push(padding);
+    let step = AcceptedRecord {
+        acceptances: intruder.acceptances_of(&padded.successor, &most),
+        step: padded,
+    };
+    let recorded = intruder.as_replica(&keepers[1], &step.under(identity));
+    assert_eq!(recorded.err(), Some(Code::BadRequest));
 
     // Nor does a keeper forget by restarting.
     keepers[2].kill();
