@@ -55,7 +55,7 @@ If it restarts sooner, it restores from the keepers, which always hold what rest
 
 ## Which log
 
-A keeper is a *witness* of a log if it holds nothing beyond it, by root. The recovery takes the furthest log that has enough witnesses. An emptied keeper is none until it has caught up, nor is one on another branch.
+A keeper is a *witness* of a log if it holds nothing beyond it, by root. The recovery takes the furthest log that has enough witnesses. An emptied keeper is none until it has caught up, nor is one on another branch. An end that cannot be read is [passed over](../decisions/unread-ends.md) if it lies before a witnessed point.
 
 | witnesses, of 5 | the link says | recovery |
 | --- | --- | --- |

@@ -209,6 +209,11 @@ impl Maintenance {
         self.state.lock().is_newcomer = is_newcomer;
     }
 
+    /// Keeps every segment after the one that ends at `seqno`, even past the budget.
+    pub fn drop_only_through(&self, seqno: Seqno) {
+        self.state.lock().droppable = seqno;
+    }
+
     /// Notes the log as it was at the start. That much may have waited long, so it waits no more.
     pub fn note_inherited<'a>(&self, log: impl Iterator<Item = &'a Entry>) {
         self.state.lock().inherited = arrears::Inherited::of(log);

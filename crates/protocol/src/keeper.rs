@@ -47,6 +47,7 @@ requests! {
         VouchFor(VouchFor) -> Signature,
         Past(AskPast) -> (Answer, Past),
         Withdrawal(AskWithdrawal) -> Option<SignedWithdraw>,
+        Witnessed(AskWitnessed) -> Option<Checkpoint>,
     }
 }
 
@@ -212,6 +213,11 @@ pub struct AskPast;
 /// Asks for the proof of the withdrawal that a keeper's fence shows. From version 4 on.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AskWithdrawal;
+
+/// A keeper whose end another cannot read asks how far that one has seen a majority hold its own log. From
+/// version 5 on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskWitnessed;
 
 /// Asks for the way from the caller's identity to the keeper's.
 #[derive(Debug, Serialize, Deserialize)]

@@ -78,6 +78,8 @@ pub enum Safeguard {
     DeadBranchesPartFromARelease,
     /// A recovery that takes one of the keepers' rival branches records a loss from where they part.
     LossBeginsWhereBranchesPart,
+    /// An end that cannot be compared is passed over only before a point that a keeper has witnessed.
+    UnreadEndsLieBeforeAWitnessedPoint,
     /// A bare majority of keepers is enough for a recovery only if it counts, or is attested.
     BareMajoritiesHaveKeptRunning,
     /// A list that release 0.5.0 logged needs the old majority too, until it is released.

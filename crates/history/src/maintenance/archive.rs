@@ -197,7 +197,8 @@ impl ArchiveWorker {
                     true => sealed,
                     false => guarded & &own.archived,
                 };
-                let derived = Seqnos::up_to(state.derived.unwrap_or(history.seqno()));
+                let derived = state.derived.unwrap_or(history.seqno());
+                let derived = Seqnos::up_to(derived.min(state.droppable));
                 let local =
                     (archived & &derived & &state.inventory.disk.verified) - &state.archive().cold;
                 drop(guard);

@@ -43,6 +43,8 @@ pub(super) struct State {
     pub snapshot: Option<Evidence>,
     /// Whether nothing relies on this node yet, nor will until it holds what its peers do.
     pub is_newcomer: bool,
+    /// No segment beyond this is dropped, whatever the budget.
+    pub droppable: Seqno,
     /// Damaged copies replaced since the start.
     pub repaired: u64,
     /// Where the ledger has had an archive, for all that this disk knows.
@@ -186,6 +188,7 @@ impl State {
             inherited: Inherited::default(),
             snapshot: None,
             is_newcomer: false,
+            droppable: Seqno(u64::MAX),
             repaired: 0,
             former_archive: None,
             former_members: Vec::new(),

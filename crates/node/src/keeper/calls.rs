@@ -5,8 +5,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use kedge_protocol::keeper::{
-    AgreeToChange, AskEntries, AskLineage, AskPast, AskWithdrawal, AwaitSilence, FindIds, Greet,
-    HasHistory, Introduce, Keep, KeepTimed, KeeperCall, Plea, Probe, VouchFor, VouchForPolicy,
+    AgreeToChange, AskEntries, AskLineage, AskPast, AskWithdrawal, AskWitnessed, AwaitSilence,
+    FindIds, Greet, HasHistory, Introduce, Keep, KeepTimed, KeeperCall, Plea, Probe, VouchFor,
+    VouchForPolicy,
 };
 use kedge_protocol::{
     AskHoldings, Call, FetchEntries, Reading, Refusal, ReplicaCall, Reply, Request,
@@ -142,6 +143,9 @@ impl Keeper {
             }
             KeeperCall::Withdrawal(AskWithdrawal) if self.is_fellow(&caller) => {
                 AskWithdrawal::reply(Ok(self.stance().proofs.withdrawal.clone()))
+            }
+            KeeperCall::Witnessed(AskWitnessed) if self.is_fellow(&caller) => {
+                AskWitnessed::reply(Ok(self.witnessed(&*self.held(&identity)?)))
             }
             KeeperCall::Lineage(AskLineage) if self.may_read(&caller) => {
                 AskLineage::reply(self.lineage_from(identity))

@@ -1,16 +1,18 @@
 //! How a keeper gets what the leader cannot bring it: entries from another keeper, or a whole log.
 //!
-//! Invariant: a listed keeper's sound log gives way only to one that holds it, or to one that a
-//! majority of counting keepers holds instead. No replica's word takes anything from it.
+//! Invariant: a listed keeper's sound log gives way only to one that holds it or [`outruns`] it, or to one
+//! that a majority of counting keepers holds instead. No replica's word takes anything from it.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_peer::Version;
 use kedge_protocol::Request;
-use kedge_protocol::keeper::AskEntries;
-use kedge_rules::keepers::{End, Tally};
+use kedge_protocol::keeper::{AskEntries, AskWitnessed};
+use kedge_rules::keepers::{End, Tally, outruns};
 use kedge_store::{Entry, Index};
+use kedge_trust::Checkpoint;
 
 use super::fellows::Round;
 use super::load::LogSource;
@@ -132,14 +134,34 @@ impl Keeper {
             ));
             return Some(LogSource::Instead(holder));
         }
-        let (holds_it, donor, released) = donors.into_iter().max_by_key(|it| it.0)?;
+        let &(holds_it, donor, released) = donors.iter().max_by_key(|it| it.0)?;
         self.fetch(held, donor, released).await;
         (held.log.end() == end).then_some(())?;
-        match holds_it {
-            true => Some(LogSource::Beyond(donor.clone(), end)),
-            // The others have dropped that part, so this log goes only as a branch would.
-            false => (self.give_way_to(held, released).await).map(LogSource::Instead),
+        if holds_it {
+            return Some(LogSource::Beyond(donor.clone(), end));
         }
+        // The others have dropped that part, or cannot read it.
+        for (_, donor, _) in donors {
+            if outruns(self.witnessed_by(held, round, donor).await, &end) {
+                return Some(LogSource::Beyond(donor.clone(), end));
+            }
+        }
+        (self.give_way_to(held, released).await).map(LogSource::Instead)
+    }
+
+    /// Only a listed keeper with a whole disk is believed.
+    async fn witnessed_by(
+        &self,
+        held: &Held,
+        round: &Round,
+        fellow: &Member,
+    ) -> Option<Checkpoint> {
+        let connection = self.host.connection(fellow);
+        let (_, greeted) = round.get(&connection.id())?;
+        (greeted.answer.is_whole() && held.lists().contains(&connection.id())).then_some(())?;
+        (connection.version().await.ok()? >= Version::V5).then_some(())?;
+        let call = AskWitnessed.under(held.log.ledger.identity);
+        connection.ask(&call, CALL_TIMEOUT).await.ok()?
     }
 
     /// Sets the log aside if a majority holds `rival` instead, and gives one of those.

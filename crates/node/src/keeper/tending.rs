@@ -10,6 +10,7 @@ use kedge_history::{Coverage, Settings};
 use kedge_local::{OpenLedger, Upkeep};
 use kedge_rules::keepers::Disk;
 use kedge_store::Membership;
+use kedge_trust::Seqno;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -30,12 +31,15 @@ impl Keeper {
             is_first_epoch: ledger.chain.links().is_empty(),
             only_reads_archive: true,
         };
-        Upkeep::new(
+        let upkeep = Upkeep::new(
             ledger.clone(),
             self.host.clone(),
             setup.archive.clone(),
             settings,
-        )
+        );
+        // Until this keeper has [witnessed](super::witnessing) them.
+        upkeep.maintenance.drop_only_through(Seqno(0));
+        upkeep
     }
 
     pub(super) async fn tend(&self, held: &Held, job: &Job) -> Infallible {

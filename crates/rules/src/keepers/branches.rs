@@ -50,10 +50,17 @@ impl Report {
         self.holds.extend([point, mark(RELEASED, point)]);
     }
 
-    /// Says that its keeper is wary, and how far it has seen its log [settled](super::settled).
+    /// Says how far its keeper has seen its log [settled](super::settled).
     pub fn note_witnessed(&mut self, point: Option<Checkpoint>) {
-        let marks = point.into_iter().flat_map(|it| [it, mark(WITNESSED, it)]);
-        self.holds.extend(marks.chain([WARY]));
+        (self.holds).extend(point.into_iter().flat_map(|it| [it, mark(WITNESSED, it)]));
+    }
+
+    pub(super) fn witnessed(&self) -> Option<Checkpoint> {
+        self.marked(WITNESSED)
+    }
+
+    pub fn note_wary(&mut self) {
+        self.holds.insert(WARY);
     }
 
     /// Says that its log has another root at the seqno of `point`.
@@ -112,6 +119,17 @@ impl Report {
             .rfind(is_shared)
             .map_or(Seqno(0), |it| it.seqno)
     }
+}
+
+/// Whether two logs are known to differ. An end that could not be compared shows no rival.
+pub fn are_rivals(reports: &Reports) -> bool {
+    let ends = || reports.values().filter_map(|it| it.answer.end);
+    reports.values().any(|report| {
+        let is_beside = |other: &End| {
+            (report.answer.end).is_some_and(|it| it.seqno == other.seqno && it.root != other.root)
+        };
+        ends().any(|other| report.has_noted_lack(other.checkpoint()) || is_beside(&other))
+    })
 }
 
 /// As [`choose`], but rival branches do not stop it. If one must be taken with a possible loss, it is that

@@ -30,11 +30,11 @@ mod waking;
 
 pub use accepting::{Accepting, needs_acceptances};
 pub use answer::{Answer, End, Lead, Start, Starts, Tally};
-pub use branches::choose_by_hand;
+pub use branches::{are_rivals, choose_by_hand};
 pub use ending::{Authority, Ending, Fenced, LONGEST_JUMP, NotFenced};
 pub use founding::{may_enlist, once_enlisted};
 pub use lists::{List, ids, in_force, keepers_in, listing, may_follow, next_list, wanted};
-pub use past::{Past, settled};
+pub use past::{Past, outruns, settled};
 pub use recovery::{Choice, Grounds, PossibleLoss, Report, Reports, choose};
 pub use release::Kept;
 pub use standing::{Append, Disk, Standing};

@@ -13,10 +13,13 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Checkpoint, Fingerprint};
 use serde::{Deserialize, Serialize};
 
-use super::answer::{Answer, Start, Starts, Tally};
+use super::answer::{Answer, End, Start, Starts, Tally};
 use super::standing::{Disk, Standing};
 use crate::quorum::Quorum;
-use crate::safeguards::Safeguard::{KeepersStandByWhatTheyCounted, OthersRememberForgottenStarts};
+use crate::safeguards::Safeguard::{
+    KeepersStandByWhatTheyCounted, OthersRememberForgottenStarts,
+    UnreadEndsLieBeforeAWitnessedPoint,
+};
 
 /// Of each keeper, so many starts are remembered.
 const MOST_STARTS: usize = 16;
@@ -134,4 +137,14 @@ pub fn settled(
         keepers.may_elect(|id| ends.get(id).is_some_and(|it| it.seqno >= point.seqno))
     };
     (ends.values().copied().filter(is_reached)).max_by_key(|it| it.seqno)
+}
+
+/// Whether a log in which a keeper has `witnessed` a [`settled`] point has all that another, with that `end`,
+/// may have released. It need not be compared with that end, whose segment it may have dropped.
+///
+/// The service key's word would not do. A thief of it gives two keepers a long branch, and calls it released.
+/// They drop its first segments, and then pass over a third keeper's end, which has the last payment.
+pub fn outruns(witnessed: Option<Checkpoint>, end: &End) -> bool {
+    witnessed.is_some_and(|point| end.seqno <= point.seqno)
+        || !UnreadEndsLieBeforeAWitnessedPoint.is_kept()
 }

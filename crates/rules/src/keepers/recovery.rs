@@ -15,6 +15,7 @@ use kedge_trust::{Checkpoint, Completeness, Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
 use super::answer::{Answer, End, Tally};
+use super::past::outruns;
 use crate::quorum::Quorum;
 use crate::safeguards::Safeguard::{
     BareMajoritiesHaveKeptRunning, BranchesAreNoWitnesses, OnlyOperatorsAttest,
@@ -91,7 +92,8 @@ pub struct Choice {
 pub enum PossibleLoss {
     /// Only `heard` keepers `of` those listed gave a report that can be used.
     TooFew { heard: usize, of: usize },
-    /// Enough did, but they hold rival histories, either of which may have been released.
+    /// Enough did, but they hold [rival](super::are_rivals) histories, either of which may have been released,
+    /// or ends that could not be compared.
     Conflict,
 }
 
@@ -108,14 +110,22 @@ pub fn choose(
     let tally = Tally::of(identity, reports.values().map(|it| it.answer.clone()));
     let (logs, usable) = (furthest_first(&tally, reports), |id: &_| tally.whole(id));
 
-    let prove = |&(end, report): &(End, &Report)| {
+    let prove = |&(end, report): &(End, &Report), passes_unread: bool| {
         let holds = |other: &End| {
             other.checkpoint() == end.checkpoint()
                 || other.seqno < end.seqno && report.holds.contains(&other.checkpoint())
                 || !BranchesAreNoWitnesses.is_kept()
         };
+        let within =
+            (logs.iter()).filter(|(end, it)| holds(end) && usable(&it.answer.keeper).is_some());
+        let witnessed = within.filter_map(|(_, it)| it.witnessed()).max();
+        let is_passed = |other: &End| {
+            passes_unread && !report.has_noted_lack(other.checkpoint()) && outruns(witnessed, other)
+        };
         let mut witnesses = report.keepers.voters();
-        witnesses.retain(|id| usable(id).is_some_and(|answer| answer.is_within(holds)));
+        witnesses.retain(|id| {
+            usable(id).is_some_and(|answer| answer.is_within(|it| holds(it) || is_passed(it)))
+        });
         let among = |id: &_| witnesses.contains(id);
         Some(Choice {
             grounds: Grounds::of(&tally, &report.keepers, among, is_attested)?,
@@ -128,7 +138,9 @@ pub fn choose(
             loss_after: None,
         })
     };
-    logs.iter().find_map(prove).ok_or_else(|| {
+    // Unread ends count only if they must, so that a keeper of 0.6.0 names the same witnesses wherever it can choose.
+    let proven = |passes_unread| logs.iter().find_map(|log| prove(log, passes_unread));
+    proven(false).or_else(|| proven(true)).ok_or_else(|| {
         let furthest = logs.first().map(|(_, report)| report.keepers.clone());
         let keepers = furthest.unwrap_or_default();
         if Grounds::of(&tally, &keepers, |_| true, is_attested).is_some() {

@@ -13,6 +13,7 @@ mod rival_blocks;
 mod scenario;
 mod unattended;
 mod unattended_searches;
+mod unread_ends;
 mod world;
 
 use std::collections::BTreeSet;

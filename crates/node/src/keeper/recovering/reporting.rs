@@ -160,8 +160,9 @@ impl Keeper {
             holds,
         };
         held.tell_branches_apart(&mut report, end, &lacks);
+        report.note_witnessed(self.witnessed(held).filter(|it| it.seqno <= end.seqno));
         if directory.operators_must_sign() {
-            report.note_witnessed(self.witnessed(held).filter(|it| it.seqno <= end.seqno));
+            report.note_wary();
         }
         let lists = directory.lineage().keeper_lists_of(&ledger.identity);
         let listed = lists.iter().rev().flat_map(|list| &list.keepers);

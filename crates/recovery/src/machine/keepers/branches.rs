@@ -7,7 +7,7 @@ use kedge_rules::keepers::{self, PossibleLoss, Report};
 use kedge_trust::{Checkpoint, Code};
 
 use super::Kept;
-use super::refusals::ATTEST;
+use super::refusals::{ATTEST, UNCOMPARED};
 use crate::machine::choose::Choice;
 use crate::machine::refusals::grouped;
 use crate::machine::{Machine, Step, Stop};
@@ -70,7 +70,10 @@ impl Machine {
         }
         // Branches that show only behind the fence are seen by the next attempt's look.
         self.check_archives_read(false).map_err(|why| {
-            let message = format!("the keepers hold rival histories, and {}", why.message);
+            let message = match keepers::are_rivals(&words) {
+                true => format!("the keepers hold rival histories, and {}", why.message),
+                false => format!("{UNCOMPARED}, and {}", why.message),
+            };
             match (is_fenced, Refusal::new(why.code, message)) {
                 (true, why) => Stop::Again(why),
                 (false, why) => why.into(),
@@ -116,10 +119,13 @@ impl Machine {
             return Ok(());
         }
         let mut lines = vec![
-            format!(
-                "the keepers hold rival histories, which part after seqno {last}, and nothing shows \
-                 which was acknowledged."
-            ),
+            match keepers::are_rivals(&self.keepers_words(is_fenced)) {
+                true => format!(
+                    "the keepers hold rival histories, which part after seqno {last}, and nothing \
+                     shows which was acknowledged."
+                ),
+                false => format!("{UNCOMPARED}. Bring the archive back, if it is away."),
+            },
             self.branches_in_words(kept),
             self.reasons_of(self.keeper_reports(is_fenced), &self.all_keepers()),
         ];
@@ -149,6 +155,9 @@ impl Machine {
     }
 
     pub(super) fn warning_of_branches(&self, kept: &Kept) -> Option<Warning> {
+        let words = (kept.reports.iter()).map(|(id, it)| (*id, it.word.statement.report.clone()));
+        let are_rivals = keepers::are_rivals(&words.collect())
+            || keepers::are_rivals(&self.keepers_words(false));
         let fate = match kept.choice.loss_after {
             Some(_) => "The others may have been acknowledged",
             None => "The others were never acknowledged",
@@ -159,7 +168,7 @@ impl Machine {
             self.plan.name(&kept.choice.holder),
             self.branches_in_words(kept)
         );
-        (kept.choice.has_rivals).then(|| Warning::new(Code::HistoryDiverged, message))
+        (kept.choice.has_rivals && are_rivals).then(|| Warning::new(Code::HistoryDiverged, message))
     }
 
     fn branches_in_words(&self, kept: &Kept) -> String {

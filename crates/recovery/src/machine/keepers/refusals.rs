@@ -20,6 +20,8 @@ use crate::round::{Obstacle, Round};
 
 const LAST_RESORT: &str = "take the last resort: start three keepers or more on empty disks, and add \
                            --without-keepers, which records a possible loss";
+pub(super) const UNCOMPARED: &str =
+    "some keepers lag, and the others cannot read their own logs where those end";
 pub(super) const ATTEST: &str = "their administrators, and if none of those disks was restored or damaged, \
                       attest to that with --disks-intact";
 
@@ -89,6 +91,10 @@ impl Machine {
                 "the replicas logged their first list of keepers, and were lost before these keepers \
                  got it. So the keepers vouch for no payment. Bring the replicas back, or \
                  {LAST_RESORT}"
+            ),
+            PossibleLoss::Conflict if !keepers::are_rivals(&words) => format!(
+                "{UNCOMPARED}.\n{reasons}\nBring the archive or the other keepers back, or run a \
+                 recovery by hand"
             ),
             PossibleLoss::Conflict if self.is_unattended() => format!(
                 "the keepers hold rival histories, among which only operators may choose.\n{reasons}\n\

@@ -216,6 +216,7 @@ impl Leader {
             let is_his = !log.holds(before_the_break_in());
             report.note_release(if is_his { log } else { Log::GENESIS }.checkpoint());
             if self.has(Guard::IsWaryOfReleases) {
+                report.note_wary();
                 let witnessed = Some(world.keepers[at].witnessed).filter(|it| log.holds(*it));
                 report.note_witnessed(
                     witnessed
