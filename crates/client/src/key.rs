@@ -4,6 +4,8 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kedge_trust::{
@@ -17,10 +19,32 @@ use rustls::pki_types::pem::PemObject;
 use rustls::sign::CertifiedKey;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::error::unusable;
 use crate::tls::read;
-use crate::{Error, Settings};
+use crate::{Client, Error, Settings};
+
+/// A key in hardware may have hung, and the attempt will say so.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// It is no statement, and no part of a handshake.
+const PROBE: &[u8] = b"Kedge asks whether this key still signs";
+
+impl Client {
+    /// Fails unless the key made its last signature, or makes one now.
+    pub async fn check_key(&self) -> Result<(), Error> {
+        let key = &self.route.transport.key;
+        if !key.is_failing.load(Relaxed) {
+            return Ok(());
+        }
+        let limit = self.patience.max(LONGEST_WAIT);
+        let signed = timeout(limit, key.sign_bytes(PROBE.into())).await;
+        let signed = signed.unwrap_or_else(|_| Err(format!("it took over {limit:?}")));
+        signed.map(drop).map_err(|why| Error::Unavailable {
+            last: format!("the key did not sign: {why}"),
+        })
+    }
+}
 
 pub(crate) struct Key {
     pub(crate) certified: Arc<CertifiedKey>,
@@ -28,6 +52,8 @@ pub(crate) struct Key {
     kind: KeyKind,
     /// Hardware is given one order at a time. A key in memory has no turns.
     turn: Option<Arc<Mutex<()>>>,
+    /// Whether the last signature failed, or was given up.
+    is_failing: AtomicBool,
 }
 
 impl Key {
@@ -45,6 +71,7 @@ impl Key {
             certified: Arc::new(certified),
             spki,
             turn: settings.hardware_key.as_ref().map(|_| Arc::default()),
+            is_failing: false.into(),
         })
     }
 
@@ -56,17 +83,27 @@ impl Key {
         self.turn.is_some()
     }
 
-    /// Returns once it has signed all that it has been given.
+    /// Returns once it has signed all that it has been given, or seems to have hung.
     pub(crate) async fn until_free(&self) {
         if let Some(turn) = &self.turn {
-            drop(turn.lock().await);
+            drop(timeout(LONGEST_WAIT, turn.lock()).await);
         }
     }
 
     pub(crate) async fn sign(&self, statement: &impl Statement) -> Result<Signature, String> {
+        Ok(Signature {
+            key: self.spki.clone(),
+            signature: self.sign_bytes(statement.message()).await?.into(),
+        })
+    }
+
+    async fn sign_bytes(&self, message: Vec<u8>) -> Result<Vec<u8>, String> {
+        let mut attempt = Attempt {
+            key: self,
+            has_signed: false,
+        };
         let signer = self.certified.key.choose_scheme(&[scheme_of(self.kind)]);
         let signer = signer.ok_or("it is not of its certificate's type")?;
-        let message = statement.message();
         let signature = match (&self.turn, self.kind) {
             // These take less time than a change of thread.
             (None, KeyKind::Ed25519 | KeyKind::P256) => signer.sign(&message),
@@ -79,10 +116,19 @@ impl Key {
                 signed.map_err(|ended| ended.to_string())?
             }
         };
-        Ok(Signature {
-            key: self.spki.clone(),
-            signature: signature.map_err(|why| why.to_string())?.into(),
-        })
+        attempt.has_signed = signature.is_ok();
+        signature.map_err(|why| why.to_string())
+    }
+}
+
+struct Attempt<'a> {
+    key: &'a Key,
+    has_signed: bool,
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        self.key.is_failing.store(!self.has_signed, Relaxed);
     }
 }
 

@@ -20,6 +20,7 @@ use cryptoki::slot::Slot;
 use cryptoki::types::RawAuthPin;
 use kedge_client::scheme_of;
 use kedge_trust::{Code, KeyKind, Signature, Statement, certificate_from_pem, certificate_spki};
+use parking_lot::Mutex;
 use pkcs8::der::Encode;
 use pkcs8::der::asn1::UintRef;
 use rustls::SignatureScheme as Scheme;
@@ -91,8 +92,9 @@ struct Open {
 struct Token {
     path: PathBuf,
     library: Pkcs11,
-    slot: Slot,
+    slot: Mutex<Slot>,
     label: String,
+    serial: String,
     has_pin_pad: bool,
     has_refused_a_pin: AtomicBool,
 }
@@ -108,8 +110,7 @@ impl Token {
             ))
         };
         let library = Pkcs11::new(path).map_err(broken)?;
-        let locking = CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK);
-        library.initialize(locking).map_err(broken)?;
+        library.initialize(locking()).map_err(broken)?;
         let (mut all, mut named) = (Vec::new(), Vec::new());
         for slot in library.get_slots_with_token().map_err(broken)? {
             // Another reader may hold a card that this library does not know, such as a door's.
@@ -120,7 +121,7 @@ impl Token {
             let (label, serial) = (info.label(), info.serial_number());
             all.push(format!("{label:?} (serial number {serial})"));
             if name.is_none_or(|name| name == label || name == serial) {
-                named.push((slot, label.to_owned(), info.protected_authentication_path()));
+                named.push((slot, info));
             }
         }
         if all.is_empty() {
@@ -129,7 +130,7 @@ impl Token {
                 path.display()
             )));
         }
-        let [(slot, label, has_pin_pad)] = named.try_into().map_err(|_| {
+        let [(slot, info)] = named.try_into().map_err(|_| {
             unusable(format!(
                 "--token must name one of these tokens: {}",
                 all.join(", ")
@@ -138,11 +139,29 @@ impl Token {
         Ok(Self {
             path: path.into(),
             library,
-            slot,
-            label,
-            has_pin_pad,
+            slot: slot.into(),
+            label: info.label().into(),
+            serial: info.serial_number().into(),
+            has_pin_pad: info.protected_authentication_path(),
             has_refused_a_pin: false.into(),
         })
+    }
+
+    /// Starts the library afresh, which ends every session, and looks for this token in all slots.
+    fn find_again(&self) -> Result<(), Refusal> {
+        let _may_have_ended_already = self.library.clone().finalize();
+        match self.library.initialize(locking()) {
+            Ok(()) | Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
+            Err(error) => return Err(failed(error)),
+        }
+        let is_this = |slot: &Slot| {
+            (self.library.get_token_info(*slot))
+                .is_ok_and(|it| it.label() == self.label && it.serial_number() == self.serial)
+        };
+        let slots = self.library.get_slots_with_token().map_err(failed)?;
+        let found = slots.into_iter().find(is_this);
+        *self.slot.lock() = found.ok_or_else(|| unusable("it is gone; plug it in"))?;
+        Ok(())
     }
 
     /// Logs in, and signs with the key of `spki`, among those with that label if one is given. If there
@@ -154,7 +173,10 @@ impl Token {
         statement: &impl Statement,
     ) -> Result<(Open, Signature), Refusal> {
         let kind = kind_of(spki)?;
-        let session = self.library.open_ro_session(self.slot).map_err(failed)?;
+        let session = self
+            .library
+            .open_ro_session(*self.slot.lock())
+            .map_err(failed)?;
         self.log_in(&session, UserType::User, pin)?;
         let mut last = None;
         // A token need not hold a key's public half, so only a signature shows which key is which.
@@ -234,7 +256,10 @@ impl Token {
         {
             self.has_refused_a_pin.store(true, Relaxed);
         }
-        done.map_err(failed)
+        match done {
+            Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(()),
+            done => done.map_err(failed),
+        }
     }
 
     /// `C_Sign` alone. cryptoki calls it only straight after `C_SignInit`, with no room for a login
@@ -268,6 +293,10 @@ impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "the token {:?}", self.label)
     }
+}
+
+fn locking() -> CInitializeArgs {
+    CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)
 }
 
 fn kind_of(spki: &[u8]) -> Result<KeyKind, Refusal> {

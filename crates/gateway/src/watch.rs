@@ -56,9 +56,10 @@ pub(crate) fn over(paths: Router<Arc<Gateway>>) -> Router<Arc<Gateway>> {
         .route("/metrics", get(metrics))
 }
 
-/// 200 if a replica has just confirmed a read for this bank. A halt, or a revoked key, is a 503 too.
+/// 200 if a replica has just confirmed a read for this bank, and its key signs. A halt is a 503 too.
 async fn health(State(gateway): State<Arc<Gateway>>) -> Response {
-    match gateway.client.with_patience(PATIENCE).controls().await {
+    let client = gateway.client.with_patience(PATIENCE);
+    match futures::try_join!(client.controls(), client.check_key()) {
         Ok(_) => ([(CONTENT_TYPE, "application/json")], "{}").into_response(),
         Err(why) => Refusal::new(StatusCode::SERVICE_UNAVAILABLE, why.code(), why).into_response(),
     }

@@ -56,7 +56,8 @@ impl TokenKey {
 }
 
 impl Held {
-    /// A token that has been restarted knows the session no more, so a failure is tried in a new one.
+    /// A token that was away knows the session no more, and may be in another slot. So a failure is
+    /// tried once more from the start.
     fn sign(&self, scheme: SignatureScheme, message: &[u8]) -> Result<Vec<u8>, Refusal> {
         let (mut open, pin) = (self.open.lock(), self.pin.as_ref().map(|it| &it[..]));
         let sign = |it: &Open| {
@@ -67,6 +68,7 @@ impl Held {
             return Ok(signature);
         }
         *open = None;
+        self.token.find_again()?;
         let login = (pin, self.label.as_deref());
         let (new, signature) = self.token.open(login, &self.spki, &Presence)?;
         let other = || unusable("it no longer has the certificate's key");
