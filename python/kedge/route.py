@@ -6,10 +6,11 @@ successor is known.
 
 import queue
 import random
+import threading
 import time
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from kedge import liveness, lookout, threads
 from kedge.check import Caller, Check, Disqualified
@@ -45,6 +46,8 @@ class Node:
     check: Check
     word: Word
     is_checking: bool = False
+    reported: threading.Event = field(default_factory=threading.Event)
+    """Whether its last check has put its outcome in the queue, or will never run."""
     asked_at: float = 0
     silent_since: float | None = None
     """When the first of the checks began that it has not answered."""
@@ -316,7 +319,9 @@ class Route:
         return None
 
     def _collect(self, wait: float) -> None:
-        """Takes the outcomes of checks, waiting so long for the first."""
+        """Takes the outcomes of checks, waiting so long for the first. An interrupt may have
+        lost one, and its node must still be checked again."""
+        ended = [it for it in self._nodes.values() if it.is_checking and it.reported.is_set()]
         with suppress(queue.Empty):
             while True:
                 node, outcome = self._checked.get(timeout=wait)
@@ -325,9 +330,13 @@ class Route:
                     node.ready, node.due_at = outcome, time.monotonic() + SILENT
                 else:
                     node.fail(outcome, node.asked_at)
+        for node in ended:
+            node.is_checking = False
 
     def _check(self, node: Node) -> None:
         def check() -> None:
+            if not unbegun.acquire(blocking=False):
+                return
             outcome: Link | Exception
             try:
                 outcome = node.check.run()
@@ -347,6 +356,7 @@ class Route:
             asked_since.pop(node.check.url, None)
             node.word.open_checks.remove(now)
             checked.put((node, outcome))
+            reported.set()
 
         if node.is_checking:
             return
@@ -355,14 +365,21 @@ class Route:
             node.check.link = ready
         is_unbroken = node.silent_since and now - node.asked_at < self._caller.timeout + SILENT
         node.silent_since = node.silent_since if is_unbroken else now
-        node.is_checking, node.asked_at = True, now
         asked_since = self._caller.pulses.asked_since
-        asked_since[node.check.url] = node.silent_since or now
-        node.word.open_checks.append(now)
+        unbegun, reported = threading.Lock(), threading.Event()
         try:
+            node.is_checking, node.asked_at, node.reported = True, now, reported
+            asked_since[node.check.url] = node.silent_since or now
+            node.word.open_checks.append(now)
             threads.start(check)
-        except RuntimeError as error:
-            node.word.open_checks.remove(now)
-            node.silent_since = None
-            del asked_since[node.check.url]
+        except BaseException as error:
+            # After an interrupt the thread may or may not have been started.
+            if unbegun.acquire(blocking=False):
+                with suppress(ValueError):
+                    node.word.open_checks.remove(now)
+                node.silent_since = None
+                asked_since.pop(node.check.url, None)
+                reported.set()
+            if not isinstance(error, RuntimeError):
+                raise
             checked.put((node, NotSent(f"{node.check.url} cannot be checked: {error}")))

@@ -1,10 +1,12 @@
 """The retry rules, against a node that answers from a script over real TLS."""
 
+import itertools
 import json
 import shutil
 import socket
 import ssl
 import subprocess
+import sys
 import threading
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -228,3 +230,32 @@ def test_a_name_whose_first_address_is_dark_is_reached(connect, node, monkeypatc
         found = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", place) for place in places]
         monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: list(found))
         assert connect(SETTLED, patience=0).pay(ONE)[0].settled
+
+
+def test_no_interrupt_of_a_check_makes_a_client_give_up_its_node(connect, node):
+    def is_interrupted(client, at):
+        lines = itertools.count()
+
+        def trace(frame, event, _):
+            if frame.f_code.co_name not in ("_check", "_collect", "start"):
+                return None
+            if event == "line" and "kedge" in frame.f_code.co_filename and next(lines) == at:
+                raise KeyboardInterrupt
+            return trace
+
+        sys.settrace(trace)
+        try:
+            client.call("/v1/anything", {})
+        except KeyboardInterrupt:
+            return True
+        finally:
+            sys.settrace(None)
+        return False
+
+    for at in itertools.count():
+        with connect(SETTLED, SETTLED)._client as client:
+            was_interrupted = is_interrupted(client, at)
+            assert client.call("/v1/anything", {}).status == 200
+        if not was_interrupted:
+            break
+    assert at > 30

@@ -108,11 +108,11 @@ class Folder:
                     is_locked = True
                 except OSError as error:
                     is_free = not isinstance(error, BlockingIOError)
-            locks.enter_context(self.lock)
-            self._reread()
-            yield is_free
-            if is_locked and not self.is_closed:
-                self._save()
+            with self.lock:
+                self._reread()
+                yield is_free
+                if is_locked and not self.is_closed:
+                    self._save()
 
     def refresh(self) -> None:
         """Takes the folder's lock only to write. In an outage every client checks every node many
@@ -203,22 +203,22 @@ class Folder:
                 locks.enter_context(self.files.locked(timeout))
             except OSError:
                 self._is_lock_stuck = True
-            locks.enter_context(self.lock)
-            found = Record.read(self.files.record)
-            if ticket.era != self.era or (
-                self._has_begun and found and found.is_beyond(self.state)
-            ):
-                return False
-            record = Record.under(self.state, found)
-            self.recorded = newest(record.checkpoint, checkpoint)
-            if self.is_closed:
-                return True
-            try:
-                self._write_record(record, checkpoint)
-                self._unstored = None
-            except OSError as error:
-                self._unstored = error.with_traceback(None)
-                self._warn(error)
+            with self.lock:
+                found = Record.read(self.files.record)
+                if ticket.era != self.era or (
+                    self._has_begun and found and found.is_beyond(self.state)
+                ):
+                    return False
+                record = Record.under(self.state, found)
+                self.recorded = newest(record.checkpoint, checkpoint)
+                if self.is_closed:
+                    return True
+                try:
+                    self._write_record(record, checkpoint)
+                    self._unstored = None
+                except OSError as error:
+                    self._unstored = error.with_traceback(None)
+                    self._warn(error)
         self._flush_soon()
         return True
 
