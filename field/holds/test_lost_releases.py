@@ -3,10 +3,11 @@
 import pytest
 
 from rigs.bank_programs import Desk, go_back_to, image_of
+from rigs.clocks import clocks_off_by
 from rigs.holds import add_payee, decide, funds, hold, pay, statuses
 from rigs.iso20022 import OTHER_HELD, Gateway, new_uetr, pacs002, pacs008, transfer
 from rigs.operators import code
-from rigs.service import LONG, expect, require
+from rigs.service import LONG, expect, require, within
 
 
 @pytest.fixture
@@ -61,10 +62,26 @@ def test_a_confirmation_settles_no_hold_whose_release_was_lost(site, service, de
     require(funds(service) == (0, 1), "the loss")
 
     assert ending(desk, "kept", "--confirm") == ["released"]
-    # The id of a lost hold is free, and the release was not this one's.
-    require(statuses(pay(service, [hold("lost", 5)])) == ["held"], "the new hold")
-    assert ending(desk, "lost", "--confirm") == ["settled"]
+    # Its payer had not heard, and sends it again. Another hold is the decider's to confirm.
+    require(statuses(pay(service, [hold("lost"), hold("new", 5)])) == ["held"] * 2, "the holds")
+    assert ending(desk, "lost", "--confirm") == ["released"]
+    assert ending(desk, "new", "--confirm") == ["settled"]
     assert funds(service) == (-5, 0)
+
+
+def test_accepting_a_loss_ends_a_hold_whose_expiry_was_lost(site, service, desk):
+    """Its payer's retry would wait for it, and its decider for that retry."""
+    pay(service, [hold("X")])
+    backup = image_of(service, site.dir / "backup")
+    service.stop()
+    with clocks_off_by("+2h"):
+        service.start()
+        require(within(LONG, lambda: funds(service) == (0, 0)), "no expiry")
+        require(ending(desk, "X", "--confirm") == ["expired"], "no word of it")
+        go_back_to(service, backup)
+        require(funds(service) == (0, 1), "the loss")
+        desk.accept(service)
+        assert funds(service) == (0, 0)
 
 
 def test_a_release_that_cannot_be_noted_leaves_the_outcome_unknown(site, service, desk):

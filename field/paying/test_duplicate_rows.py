@@ -43,8 +43,8 @@ def test_a_duplicate_stays_refused_at_every_desk(site, service, kind):
 
 def test_a_payment_that_was_refused_for_its_terms_alone_can_be_sent_again(site, service):
     desk, backup = Desk(service, site.dir / "desk"), image_of(service, site.dir / "backup")
-    words = *PAY, "--id", "May"
-    require(desk.run(*words, "--not-after", "2999-01-01").ok, "no payment")
+    words = *PAY, "--id", "May", "--not-after", "2998-01-01"
+    require(desk.run(*words[:-1], "2999-01-01").ok, "no payment")
     require(desk.run(*words).names("id_conflict"), "no conflict")
     go_back_to(service, backup)
     desk.accept(service)

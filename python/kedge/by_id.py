@@ -1,6 +1,6 @@
 """Paying, deciding, finding and cancelling by id.
 
-The service makes one payment for each id, so these calls need no channel and store nothing. Any of
+The service makes one payment for each id, so these calls need no channel. Any of
 them may be repeated by any process, at any replica, before or after a recovery.
 """
 
@@ -20,6 +20,8 @@ from kedge.transport import Response, segment
 MOST_IDS = 8192
 UUID = re.compile(r"[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}")
 ANOTHER = "the answer is to another request; send this one again"
+MAY_HAVE_SETTLED = "A payment with that id may have settled"
+MAY_YET_SETTLE = "It may yet be paid, so cancel it again once that date has come"
 WITH_THEIR_IDS = (
     "To send it again, call pay with this error's `payments`, which have their ids. "
     "Those that you gave would get new ids, and could be paid twice"
@@ -115,10 +117,16 @@ class ById(ABC):
         """Makes sure that no payment ever uses the id, unless one has.
 
         The outcome has the status `cancelled`, or is that payment's. It is final unless `held`.
+        A UUIDv7 that is dated ahead, or too old, cannot be cancelled, and raises `Refused`.
         """
         answer = self.call(f"/v1/payments/{segment(payment_id)}/cancel", {}).json()
         if answer.get("id") != as_recorded(payment_id):
             raise OutcomeUnknown(ANOTHER)
+        if answer["status"] == "refused":
+            why = answer.get("reason")
+            outlook = MAY_HAVE_SETTLED if why == "id_too_old" else MAY_YET_SETTLE
+            message = f"{payment_id!r} was not cancelled, because of its date ({why}). {outlook}"
+            raise Refused(409, "payment_rejected", message)
         return Outcome.from_json(answer)
 
 

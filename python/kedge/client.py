@@ -46,6 +46,7 @@ from kedge.model import (
 )
 from kedge.orders import Author
 from kedge.places import Places
+from kedge.rejections import Rejections
 from kedge.route import Route, is_write
 from kedge.transport import Answered, Broken, Credentials, NotSent, Response, encode, segment
 from kedge.trust import Trust
@@ -120,6 +121,7 @@ class Client(ById):
         weakref.finalize(self, self._trust.folder.close)
         self._patience = patience
         self._places = Places()
+        self._rejections = Rejections(self._trust.folder, files.state)
         self._author = Author(credentials.key, self._trust.folder, int(sign_ahead))
 
     def __enter__(self) -> Self:
@@ -309,6 +311,9 @@ class Client(ById):
 
     def send(self, path: str, data: bytes | None, hold: float = 0) -> Response:
         """The same for a body that is encoded already."""
+        return self._rejections.send(self, self._send, path, data, hold)
+
+    def _send(self, path: str, data: bytes | None, hold: float) -> Response:
         began, route = time.monotonic(), self._route
         self._trust.folder.is_closed = False
         deadline = began + self._patience + hold
@@ -331,6 +336,8 @@ class Client(ById):
                 route.leave(node.url, error)
             else:
                 if response.status == 200:
+                    if node.is_replica and node.signer:
+                        self._rejections.bank = node.signer.bank or ""
                     return response
                 if precondition and response.code in ("precondition_needed", "overtaken"):
                     if in_doubt and response.code == "overtaken":

@@ -65,7 +65,7 @@ pub(super) async fn lookup(State(api): State<Arc<Api>>, http: extract::Request) 
     find(&api, &mut caller, IdQuery::Many(ids)).await
 }
 
-/// Makes sure that no payment will ever use this id, unless one has. `status` says which it was.
+/// Makes sure that no payment will ever use this id, unless one has. `status` says which it was. If it is `refused`, nothing is sure.
 #[utoipa::path(post, path = "/v1/payments/{id}/cancel", tag = "bank", params(("id" = String, Path)),
     responses((status = 200, description = "The cancellation, or the payment that came first", body = Transaction)))]
 pub(super) async fn cancel(

@@ -20,6 +20,9 @@ use super::query::{
 };
 use super::reads::{JSON, Parameters, Reply, ask, page_size, reply};
 
+/// A node that has been cut off hears of no commit. It finds that out by reading again.
+const CONFIRM_EVERY: Duration = Duration::from_secs(1);
+
 /// A page of the transactions that the caller may see, in ledger order.
 #[utoipa::path(get, path = "/v1/transactions", tag = "bank",
     params(PageParameters), responses((status = 200, description = "The page", body = Page)))]
@@ -106,7 +109,8 @@ pub(super) async fn transactions(
             }
         };
         // At the deadline it reads once more, so that the cursor it gives is current.
-        let _ = caller.unless_gone(timeout_at(deadline, more)).await?;
+        let due = deadline.min(Instant::now() + CONFIRM_EVERY);
+        let _ = caller.unless_gone(timeout_at(due, more)).await?;
         api.service.admit(&caller.key, &caller.principal).await?;
         page.start = Start::Cursor(*cursor);
     }

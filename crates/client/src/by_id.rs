@@ -1,6 +1,6 @@
 //! Paying, deciding, finding and cancelling by id.
 //!
-//! The service makes one payment for each id, so these calls need no channel and store nothing. Any
+//! The service makes one payment for each id, so these calls need no channel. Any
 //! of them may be repeated by any process, at any replica, before or after a recovery.
 
 use std::time::{Duration, SystemTime};
@@ -84,17 +84,20 @@ impl Client {
         let trust = &self.route.transport.trust;
         let (era, seen) = (trust.era(), trust.claim());
         let course = &mut Course::begin();
-        let results = match (&request.channel, request.sequence, request.atomic) {
-            (None, None, false) => self.share(&request.payments, course).await?,
-            _ => self.pay_as(request, course, &to_the_end).await?,
+        let sending = async {
+            match (&request.channel, request.sequence, request.atomic) {
+                (None, None, false) => self.share(&request.payments, course).await,
+                _ => self.pay_as(request, course, &to_the_end).await,
+            }
         };
+        let results = self.keeping_rejections(request, sending).await?;
         // A recovery may have given out those seqnos anew.
         let seen = seen.filter(|_| trust.era() == era);
         let seen = seen.map_or(Seqno(0), |it| it.seqno);
         Ok((results, course.in_doubt.then_some(seen)))
     }
 
-    async fn pay_as(
+    pub(crate) async fn pay_as(
         &self,
         request: &PaymentsRequest<'_>,
         course: &mut Course,
@@ -107,7 +110,8 @@ impl Client {
 
     /// Confirms or refuses holds. Each result says how its hold has ended, which may not be as asked.
     pub async fn decide(&self, decisions: &[Decision]) -> Result<Vec<PaymentResult>, Error> {
-        self.send_decisions(decisions, false).await
+        // Another worker may have sent the same.
+        (self.decide_keeping_releases(decisions, false).await).map_err(Error::in_doubt)
     }
 
     /// The same for holds that all end as asked, or none of them.
@@ -115,7 +119,7 @@ impl Client {
         &self,
         decisions: &[Decision],
     ) -> Result<Vec<PaymentResult>, Error> {
-        self.send_decisions(decisions, true).await
+        (self.decide_keeping_releases(decisions, true).await).map_err(Error::in_doubt)
     }
 
     pub(crate) async fn send_decisions(
@@ -124,12 +128,10 @@ impl Client {
         atomic: bool,
     ) -> Result<Vec<PaymentResult>, Error> {
         let course = &mut Course::begin();
-        let results = match atomic {
+        match atomic {
             false => self.share(decisions, course).await,
             true => self.decide_as(decisions, true, course, &to_the_end).await,
-        };
-        // Another worker may have sent the same.
-        results.map_err(Error::in_doubt)
+        }
     }
 
     async fn decide_as(
@@ -173,18 +175,34 @@ impl Client {
             segment(id.as_str())?,
             segment(bank)?
         );
-        match self.call(&path, None).await {
-            Err(error) if error.code() == Code::NotFound => Ok(None),
-            reply => Ok(Some(from_json(&reply?)?)),
-        }
+        let found = match self.call(&path, None).await {
+            Err(error) if error.code() == Code::NotFound => None,
+            reply => Some(from_json(&reply?)?),
+        };
+        self.note_shown(&found).await?;
+        Ok(found)
     }
 
     /// [`Self::payment`] for any number of ids, in order.
     pub async fn payments(&self, ids: &[PaymentId]) -> Result<Vec<Option<Transaction>>, Error> {
+        let found = self.share(ids, &mut Course::begin()).await?;
+        self.note_shown(found.iter().flatten()).await?;
+        Ok(found)
+    }
+
+    async fn look_up_as(
+        &self,
+        ids: &[PaymentId],
+        course: &mut Course,
+        goes_on: GoesOn<'_>,
+    ) -> Result<Vec<Option<Transaction>>, Error> {
         let mut all = Vec::with_capacity(ids.len());
         while let Some(ids) = ids[all.len()..].chunks(MAX_ITEMS).next() {
-            let request = LookupRequest { ids: ids.into() };
-            let reply = self.look_up_for_json(&request).await?;
+            if !all.is_empty() {
+                *course = Course::begin();
+            }
+            let body = Some(json(&LookupRequest { ids: ids.into() }));
+            let reply = (self.pursue(LOOKUP, body, None, Duration::ZERO, course, goes_on)).await?;
             let found = from_json::<LookedUp>(&reply)?.payments;
             let is_own = |(found, id): (&Option<Transaction>, &PaymentId)| {
                 let id_of = |it| PaymentResult::of(it)?.id;
@@ -200,25 +218,42 @@ impl Client {
 
     /// One request of that, and the service's reply as it came.
     pub async fn look_up_for_json(&self, request: &LookupRequest<'_>) -> Result<Bytes, Error> {
-        self.call(LOOKUP, Some(json(request))).await
+        let reply = self.call(LOOKUP, Some(json(request))).await?;
+        self.note_in_reply(&reply).await?;
+        Ok(reply)
     }
 
     /// Makes sure that no payment ever uses `id`, unless one has. The result has the status
     /// `Cancelled`, or is that payment's. It is final unless it is `Held`.
+    ///
+    /// A UUIDv7 that is dated ahead, or too old, cannot be cancelled, and gives [`Error::Refused`].
     pub async fn cancel(&self, id: PaymentId) -> Result<PaymentResult, Error> {
         Ok(from_json(&self.cancel_for_json(id).await?)?)
     }
 
     /// The same, with the service's reply as it came.
     pub async fn cancel_for_json(&self, id: PaymentId) -> Result<Bytes, Error> {
+        match self.try_to_cancel(id).await? {
+            (refusal, _) if refusal.place().is_none() => Err(Error::not_cancelled(refusal)),
+            (_, reply) => Ok(reply),
+        }
+    }
+
+    pub(crate) async fn try_to_cancel(
+        &self,
+        id: PaymentId,
+    ) -> Result<(PaymentResult, Bytes), Error> {
         let path = format!("/v1/payments/{}/cancel", segment(id.as_str())?);
         let reply = (self.order(&path, Bytes::new(), Asked::Cancellation(id))).await?;
-        answer_in(&reply, |it: &PaymentResult| it.id == Some(id))?;
-        Ok(reply)
+        let result = answer_in(&reply, |it: &PaymentResult| it.id == Some(id))?;
+        self.note_cancelled(&reply).await?;
+        Ok((result, reply))
     }
 }
 
 impl Item for Payment {
+    type Answer = PaymentResult;
+
     fn sharing(client: &Client) -> &Sharing<Self> {
         &client.payments
     }
@@ -241,6 +276,8 @@ impl Item for Payment {
 }
 
 impl Item for Decision {
+    type Answer = PaymentResult;
+
     fn sharing(client: &Client) -> &Sharing<Self> {
         &client.decisions
     }
@@ -256,6 +293,29 @@ impl Item for Decision {
         goes_on: GoesOn<'_>,
     ) -> Result<Vec<PaymentResult>, Error> {
         client.decide_as(decisions, false, course, goes_on).await
+    }
+}
+
+/// To look it up.
+impl Item for PaymentId {
+    type Answer = Option<Transaction>;
+    const IS_SIGNED: bool = false;
+
+    fn sharing(client: &Client) -> &Sharing<Self> {
+        &client.lookups
+    }
+
+    fn weight(&self) -> Option<usize> {
+        Some(self.as_str().len() + r#""","#.len())
+    }
+
+    async fn send(
+        client: &Client,
+        ids: &[Self],
+        course: &mut Course,
+        goes_on: GoesOn<'_>,
+    ) -> Result<Vec<Self::Answer>, Error> {
+        client.look_up_as(ids, course, goes_on).await
     }
 }
 

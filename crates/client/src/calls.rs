@@ -62,7 +62,8 @@ impl Client {
     ) -> Result<Vec<PaymentResult>, Error> {
         let asked = Asked::Payments(request);
         let sent = self.order("/v1/payments", numbered.body.clone(), asked);
-        numbered.results_in(&sent.await?)
+        let sending = async { numbered.results_in(&sent.await?) };
+        self.keeping_rejections(request, sending).await
     }
 
     /// Opens accounts, as the operator. If a first attempt's reply was lost, accounts that this
@@ -229,16 +230,16 @@ impl Client {
         let hold = which.wait.map(|seconds| seconds.min(MAX_WAIT_SECONDS));
         let hold = Duration::try_from_secs_f64(hold.unwrap_or(0.0)).unwrap_or_default();
         let path = with_query("/v1/transactions", which)?;
-        Ok(kedge_wire::from_json(
-            &self.call_held(&path, None, hold).await?,
-        )?)
+        let page: Page = kedge_wire::from_json(&self.call_held(&path, None, hold).await?)?;
+        self.note_shown(&page.transactions).await?;
+        Ok(page)
     }
 
     /// A page of the payments that this bank has sent and that match. Only a replica answers, and
     /// nothing is `unread` that another could read.
     pub async fn search(&self, which: &SearchRequest) -> Result<Found, Error> {
         let (path, body) = ("/v1/payments/search", json(which));
-        let found: Found = self.post(path, body.clone()).await?;
+        let mut found: Found = self.post(path, body.clone()).await?;
         if found.unread.is_some() {
             let mut answers = self.ask_each_replica(path, &body);
             while let Some(answer) = answers.join_next().await {
@@ -247,15 +248,19 @@ impl Client {
                     .flatten()
                     .map(|it| kedge_wire::from_json::<Found>(&it));
                 if let Some(Ok(page @ Found { unread: None, .. })) = page {
-                    return Ok(page);
+                    found = page;
+                    break;
                 }
             }
         }
+        self.note_shown(&found.transactions).await?;
         Ok(found)
     }
 
     pub async fn transaction(&self, seqno: Seqno) -> Result<Transaction, Error> {
-        self.get(&format!("/v1/transactions/{seqno}")).await
+        let found = self.get(&format!("/v1/transactions/{seqno}")).await?;
+        self.note_shown([&found]).await?;
+        Ok(found)
     }
 
     /// Every recovery of the service, oldest first.
@@ -293,10 +298,18 @@ impl Client {
 
     /// Any GET, and the service's reply as it came. A node may keep it for `hold`.
     pub async fn read(&self, path: &PathAndQuery, hold: Duration) -> Result<Bytes, Error> {
-        match path.as_str() {
-            path if path.len() <= LONGEST_QUERY => self.call_held(path, None, hold).await,
-            _ => Err(Error::Settings("that path or query is too long".into())),
+        if path.as_str().len() > LONGEST_QUERY {
+            return Err(Error::Settings("that path or query is too long".into()));
         }
+        let (reply, path) = (
+            self.call_held(path.as_str(), None, hold).await?,
+            path.path(),
+        );
+        let is_listing = path.starts_with("/v1/transactions") && !path.ends_with("/receipt");
+        if is_listing || path.starts_with("/v1/payments/") {
+            self.note_in_reply(&reply).await?;
+        }
+        Ok(reply)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {

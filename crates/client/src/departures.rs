@@ -15,8 +15,19 @@ const FEW: u32 = 4;
 const GAP_FOR_EACH: Duration = Duration::from_millis(1);
 const LONGEST_GAP: Duration = Duration::from_millis(8);
 
-#[derive(Default)]
-pub(crate) struct Departures(watch::Sender<Traffic>);
+pub(crate) struct Departures {
+    traffic: watch::Sender<Traffic>,
+    longest_gap: Duration,
+}
+
+impl Default for Departures {
+    fn default() -> Self {
+        Self {
+            traffic: watch::Sender::default(),
+            longest_gap: LONGEST_GAP,
+        }
+    }
+}
 
 #[derive(Default)]
 struct Traffic {
@@ -28,26 +39,34 @@ struct Traffic {
 pub(crate) struct InFlight(watch::Sender<Traffic>);
 
 impl Departures {
+    /// These have no signature, and cost only one node.
+    pub(crate) fn of_reads() -> Self {
+        Self {
+            longest_gap: GAP_FOR_EACH,
+            ..Self::default()
+        }
+    }
+
     /// When the next may leave, unless that is now.
     pub(crate) fn next(&self, now: Instant) -> Option<Instant> {
-        let Traffic { in_flight, last } = *self.0.borrow();
-        let due = last? + (GAP_FOR_EACH * in_flight).min(LONGEST_GAP);
+        let Traffic { in_flight, last } = *self.traffic.borrow();
+        let due = last? + (GAP_FOR_EACH * in_flight).min(self.longest_gap);
         (in_flight >= FEW && due > now).then_some(due)
     }
 
     pub(crate) async fn until_due(&self) {
         if let Some(due) = self.next(Instant::now()) {
-            let mut traffic = self.0.subscribe();
+            let mut traffic = self.traffic.subscribe();
             drop(timeout_at(due, traffic.wait_for(|it| it.in_flight < FEW)).await);
         }
     }
 
     pub(crate) fn depart(&self, now: Instant) -> InFlight {
-        self.0.send_modify(|it| {
+        self.traffic.send_modify(|it| {
             it.in_flight += 1;
             it.last = Some(now);
         });
-        InFlight(self.0.clone())
+        InFlight(self.traffic.clone())
     }
 }
 

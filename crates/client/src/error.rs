@@ -3,8 +3,9 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
+use kedge_books::Reason;
 use kedge_trust::{Code, Fingerprint, Halt, Seqno};
-use kedge_wire::Problem;
+use kedge_wire::{PaymentResult, Problem};
 
 use crate::Pending;
 use crate::trust::Ticket;
@@ -56,6 +57,23 @@ impl Error {
             Self::Refused { problem, .. } if self.code() == Code::HistoryLost => problem.after,
             _ => None,
         }
+    }
+
+    /// For a cancellation that the service has refused.
+    pub(crate) fn not_cancelled(result: PaymentResult) -> Self {
+        let id = result.id.map(|it| it.to_string()).unwrap_or_default();
+        let why = result.reason.map_or("", Reason::as_str);
+        let outlook = match result.reason {
+            Some(Reason::IdTooOld) => "A payment with that id may have settled",
+            _ => "It may yet be paid, so cancel it again once that date has come",
+        };
+        let problem = Problem {
+            code: Code::PaymentRejected.name().into(),
+            message: format!("{id:?} was not cancelled, because of its date ({why}). {outlook}"),
+            ..Problem::default()
+        };
+        let status = 409;
+        Self::Refused { status, problem }
     }
 
     /// What this means for a request, or a series of them, that may have been applied before.

@@ -12,6 +12,9 @@
 //! this client was told, calls fail with [`Error::Halted`] until a person has decided. A client that
 //! no replica answered before such a recovery cannot tell, and halts too.
 //!
+//! Every failure of a payment with an id is noted beside that file before a call returns it, so that
+//! the payment stays unpaid after such a loss.
+//!
 //! ```no_run
 //! # async fn example(payments: &mut [kedge_client::Payment]) -> Result<(), kedge_client::Error> {
 //! use kedge_client::{Client, Settings};
@@ -56,7 +59,7 @@ mod uplink;
 mod write;
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -76,11 +79,12 @@ pub use kedge_trust::{BanksFollow, Halt};
 pub use kedge_wire as wire;
 pub use key::scheme_of;
 pub use own_stack::{OwnStack, Supplied};
-pub use rejections::{Rejection, Rejections, Release};
+pub use rejections::StandIn;
 pub use statement::{Movement, Statement};
 pub use trust::{publish, published_beside};
 
 use crate::places::Places;
+use crate::rejections::Notebook;
 use crate::route::Route;
 use crate::sharing::Sharing;
 use crate::transport::Transport;
@@ -176,6 +180,10 @@ pub struct Client {
     places: Arc<Mutex<Places>>,
     payments: Arc<Sharing<Payment>>,
     decisions: Arc<Sharing<Decision>>,
+    lookups: Arc<Sharing<PaymentId>>,
+    notebook: Arc<Notebook>,
+    /// The name of the caller's bank, or that it is none, once the service has said.
+    bank: Arc<OnceLock<Option<String>>>,
     _last_save: Option<Arc<LastSave>>,
     patience: Duration,
     sign_ahead: Arc<orders::Ahead>,
@@ -195,6 +203,9 @@ impl Client {
             places: Arc::default(),
             payments: Arc::default(),
             decisions: Arc::default(),
+            lookups: Arc::default(),
+            notebook: Arc::default(),
+            bank: Arc::default(),
             patience: settings.patience,
             sign_ahead: orders::Ahead::by_at_most(settings.sign_ahead).into(),
             is_forced: false,

@@ -1,305 +1,318 @@
-//! Rejections that a bank has acted on, noted beside its state so that a loss cannot undo them.
+//! Failures that a bank has been told of, noted beside its state so that a loss cannot undo them.
 //!
 //! A transfer is rejected, and the bank refunds its customer or pays under another id. A recovery
 //! loses the rejection. The first message is delivered again, and this time it settles.
+//!
+//! Invariants, which the Python client keeps in the same files:
+//! - No call gives a rejection, a cancellation, a release or an expiry before that is on disk.
+//! - No call sends a noted id, or confirms a noted hold, before it has put back what a loss took.
 
 mod file;
+mod index;
+mod notebook;
 mod releases;
+mod restoring;
 
-use std::collections::{HashMap, HashSet};
-use std::io;
-use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use kedge_books::{Outcome, Payment, PaymentId, Transaction};
+use kedge_books::{Attachment, Detail, Payment, PaymentId, Reason, Transaction};
 use kedge_trust::{Code, Seqno, Time};
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use kedge_wire::{PaymentResult, PaymentStatus, PaymentsRequest};
+use serde::Deserialize;
+use serde_json::Value;
 
-use self::file::{Line, Note, Noted};
-pub use self::releases::Release;
-use crate::error::unusable;
+use self::file::{Line, Note, Noted, Release};
+pub(crate) use self::notebook::Notebook;
 use crate::{Client, Error};
 
-const RESTORED_AT_ONCE: usize = 1024;
-/// The service takes each cancellation, and each read by seqno, in a request of its own.
-const IN_FLIGHT: usize = 64;
-/// The least time that the disk is given, however impatient the client.
-const SHORTEST_WRITE: Duration = Duration::from_secs(5);
+/// A *stand-in* is a payment that is sure to be rejected, and so uses up its id. To cancel that id
+/// would also bar its retries.
+pub struct StandIn;
 
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Rejection {
-    pub id: PaymentId,
-    /// A payment with that id which is sure to be rejected. Without one, the id is cancelled.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub stand_in: Option<Box<Payment>>,
-}
-
-impl Rejection {
-    /// The `not_after` of a stand-in.
-    pub fn long_ago() -> Time {
+impl StandIn {
+    pub fn not_after() -> Time {
         Time::from_millis(1)
     }
 
-    /// For a payment that may be retried. To cancel its id would also bar its retries.
-    pub fn retriable(id: PaymentId, payment: Payment) -> Self {
-        let stand_in = Some(Box::new(Payment {
-            id: Some(id),
-            not_after: Some(Self::long_ago()),
-            attachment: None,
-            ..payment
-        }));
-        Self { id, stand_in }
+    pub fn is(transaction: &Transaction) -> bool {
+        (transaction.payment()).is_some_and(|it| it.not_after == Some(Self::not_after()))
+    }
+
+    /// Only a payment with an attachment may have the amount 0.
+    fn of(payment: &Payment) -> Payment {
+        Payment {
+            not_after: Some(Self::not_after()),
+            attachment: (payment.amount == 0).then_some(Attachment(Vec::new())),
+            ..payment.clone()
+        }
     }
 }
 
-/// Those of one client's folder.
-pub struct Rejections {
-    client: Client,
-    /// As it was given. One that reaches only a mirror, and trusts it, must still learn its bank's name.
-    reader: Client,
-    path: PathBuf,
-    bank: OnceLock<String>,
-    noted: Mutex<Noted>,
+/// Whether `found`, which the service holds against the payment at that `position`, is that very one.
+///
+/// It may be its stand-in. Or it has a deadline, which a bank leaves out after a loss, not knowing
+/// which of its payments were kept.
+fn is_first_of(found: &Transaction, request: &PaymentsRequest<'_>, position: usize) -> bool {
+    let (Some(recorded), sent) = (found.payment(), &request.payments[position]) else {
+        return false;
+    };
+    let first = recorded.payment();
+    if StandIn::is(found) {
+        let values = |it: Payment| (it.from, it.to, it.amount, it.currency, it.reference);
+        return values(first) == values(sent.clone());
+    }
+    let place = (recorded.group).map(|it| (it.size.into(), it.position.into()));
+    let not_after = None;
+    place == request.atomic.then_some((request.payments.len(), position))
+        && *sent == Payment { not_after, ..first }
 }
 
-impl Rejections {
-    /// Reads what has been noted so far. Blocks.
-    pub fn open(client: &Client) -> Result<Self, Error> {
-        Self::open_with(client, Noted::read)
-    }
+/// Whether it has moved no money, and never will.
+fn has_failed(status: PaymentStatus) -> bool {
+    use PaymentStatus::{Cancelled, Expired, Rejected, Released};
+    matches!(status, Rejected | Cancelled | Released | Expired)
+}
 
-    /// The same for a caller that will restore only these ids. It holds no other notes in memory.
-    pub fn open_about(client: &Client, ids: HashSet<PaymentId>) -> Result<Self, Error> {
-        Self::open_with(client, |path| Noted::read_about(path, ids))
-    }
-
-    fn open_with(
-        client: &Client,
-        read: impl FnOnce(&Path) -> io::Result<Noted>,
-    ) -> Result<Self, Error> {
-        let ledger = client.anchor().minted_for().map(|(it, _)| it.to_string());
-        let name = format!("rejected-{}", ledger.unwrap_or_default());
-        let path = client.route.transport.trust.beside_state(&name);
-        Ok(Self {
-            noted: read(&path).map_err(unusable(&path))?.into(),
-            client: client.clone().trusting_no_mirror(),
-            reader: client.clone(),
-            bank: OnceLock::new(),
-            path,
-        })
-    }
-
-    /// Returns once these, which the bank is about to act on, are on disk.
-    pub async fn note(&self, new: Vec<Rejection>) -> Result<(), Error> {
-        let seqnos = self.seqnos_of(&new).await?;
-        let placed = new.into_iter().map(|it| (seqnos.get(&it.id).copied(), it));
-        self.note_at(placed.collect()).await
-    }
-
-    /// [`Self::note`] for a caller that knows where the ledger has each. Once [`Self::bank`] is
-    /// known this makes no call, so it works though the service has just died.
-    pub async fn note_at(&self, new: Vec<(Option<Seqno>, Rejection)>) -> Result<(), Error> {
-        if new.is_empty() {
-            return Ok(());
+impl Client {
+    /// The results of `request`, which `sending` sends. Every request for payments passes here.
+    pub(crate) async fn keeping_rejections(
+        &self,
+        request: &PaymentsRequest<'_>,
+        sending: impl Future<Output = Result<Vec<PaymentResult>, Error>>,
+    ) -> Result<Vec<PaymentResult>, Error> {
+        let noted = (self.noted_among(request.payments.iter().filter_map(|it| it.id))).await?;
+        if !noted.is_empty() {
+            (Box::pin(self.restore_rejections(&noted)).await).map_err(before_sending)?;
         }
-        let bank = self.bank().await?;
-        let notes = (new.into_iter()).map(|(seqno, rejection)| Note { rejection, seqno });
-        let is_news = |new: &Note| {
-            self.noted
-                .lock()
-                .find(bank, new.rejection.id)
-                .is_none_or(|old| {
-                    let has_moved = new.seqno.is_some() && new.seqno != old.seqno;
-                    match (&old.rejection.stand_in, &new.rejection.stand_in) {
-                        (None, Some(_)) => true,
-                        (Some(_), None) => false,
-                        _ => has_moved,
-                    }
-                })
-        };
-        let lines = notes.filter(is_news).map(|it| Line::Note(bank.into(), it));
-        self.append(lines.collect()).await
-    }
-
-    /// Notes that these, which are about to be noted, were rejected as one atomic request.
-    pub async fn note_group(&self, members: Vec<PaymentId>) -> Result<(), Error> {
-        let bank = self.bank().await?;
-        if (members.iter()).all(|id| self.noted.lock().group_of(bank, *id).is_some()) {
-            return Ok(());
-        }
-        self.append(vec![Line::Group(bank.into(), members)]).await
-    }
-
-    /// Uses up again each of these ids that was noted, and that a loss has taken from the ledger.
-    pub async fn restore(&self, mut ids: Vec<PaymentId>) -> Result<(), Error> {
-        ids.retain(|id| self.noted.lock().has(*id));
-        for ids in ids.chunks(RESTORED_AT_ONCE) {
-            let Some(bank) = self.bank_if_any().await? else {
-                break;
+        let mut results = sending.await?;
+        if results.iter().any(|it| it.status != PaymentStatus::Settled) {
+            let noting = async {
+                self.note_paid(request, &results).await?;
+                self.answer_repeats(request, &mut results).await
             };
-            self.restore_groups(bank, ids).await?;
-            let own = |id: &PaymentId| self.noted.lock().find(bank, *id).cloned();
-            let own = Vec::from_iter(ids.iter().filter_map(own));
-            let ids = Vec::from_iter(own.iter().map(|it| it.rejection.id));
-            let found = self.client.payments(&ids).await?;
-            let missing = own.iter().zip(found).filter(|(_, found)| found.is_none());
-            let missing = Vec::from_iter(missing.map(|(it, _)| self.unless_forgotten(bank, it)));
-            let lost: Vec<_> = stream::iter(missing).buffered(IN_FLIGHT).collect().await;
-            let (mut stand_ins, mut others) = (Vec::new(), Vec::new());
-            for rejection in lost.into_iter().flatten() {
-                match rejection.stand_in {
-                    Some(stand_in) => stand_ins.push(*stand_in),
-                    None => others.push(rejection.id),
-                }
+            Box::pin(noting).await.map_err(after_sending)?;
+        }
+        Ok(results)
+    }
+
+    /// Gives its first result to each payment that has met only itself under its id.
+    async fn answer_repeats(
+        &self,
+        request: &PaymentsRequest<'_>,
+        results: &mut [PaymentResult],
+    ) -> Result<(), Error> {
+        let conflicts = (results.iter().enumerate())
+            .filter(|(_, it)| it.reason == Some(Reason::IdConflict))
+            .filter_map(|(at, it)| Some((at, it.id?)));
+        let (positions, ids): (Vec<_>, Vec<_>) = conflicts.unzip();
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let found = self.clone().trusting_no_mirror().payments(&ids).await?;
+        for (at, found) in positions.into_iter().zip(found) {
+            let own = found.filter(|it| is_first_of(it, request, at));
+            if let Some(first) = own.as_ref().and_then(PaymentResult::of) {
+                let repeated = true;
+                results[at] = PaymentResult { repeated, ..first };
             }
-            if !stand_ins.is_empty() {
-                self.client.pay_by_id(&mut stand_ins).await?;
-            }
-            let cancelled = stream::iter(others).map(|id| self.client.cancel(id));
-            let cancelled = cancelled.buffer_unordered(IN_FLIGHT);
-            cancelled.try_collect::<Vec<_>>().await?;
-            // Their seqnos may have changed.
-            self.note(own.into_iter().map(|it| it.rejection).collect())
-                .await?;
         }
         Ok(())
     }
 
-    /// Puts back whole each lost group that has one of these ids.
-    ///
-    /// A group is rejected, and a loss takes that. If its stand-ins came one by one, nothing would
-    /// keep half of it from being retried.
-    async fn restore_groups(&self, bank: &str, ids: &[PaymentId]) -> Result<(), Error> {
-        let groups = ids
-            .iter()
-            .filter_map(|id| self.noted.lock().group_of(bank, *id));
-        let groups = HashMap::<_, _>::from_iter(groups.map(|members| (members[0], members)));
-        for members in groups.into_values() {
-            let note = |id: &PaymentId| self.noted.lock().find(bank, *id).cloned();
-            let Some(notes) = members.iter().map(note).collect::<Option<Vec<_>>>() else {
+    async fn note_paid(
+        &self,
+        request: &PaymentsRequest<'_>,
+        results: &[PaymentResult],
+    ) -> Result<(), Error> {
+        let paid = request.payments.iter().zip(results);
+        let notes = Vec::from_iter(paid.filter_map(|(sent, it)| note_of(*it, Some(sent))));
+        let is_group = request.atomic
+            && notes.len() == results.len()
+            && (results.iter()).all(|it| it.status == PaymentStatus::Rejected);
+        let group = is_group.then(|| Vec::from_iter(notes.iter().map(|it| it.id)));
+        self.note(group.into_iter().collect(), notes, Vec::new())
+            .await
+    }
+
+    /// Notes the answer to a cancellation. A payment that came first is in `reply` whole.
+    pub(crate) async fn note_cancelled(&self, reply: &[u8]) -> Result<(), Error> {
+        self.note_in_reply(reply).await.map_err(after_sending)
+    }
+
+    /// Notes what is about to be shown of this bank's payments, and of the holds that it may decide.
+    pub(crate) async fn note_shown<'a>(
+        &self,
+        shown: impl IntoIterator<Item = &'a Transaction>,
+    ) -> Result<(), Error> {
+        let failure = |it| Some((it, PaymentResult::of(it).filter(is_failure)?));
+        let failures = Vec::from_iter(shown.into_iter().filter_map(failure));
+        if failures.is_empty() {
+            return Ok(());
+        }
+        let Some(own) = self.bank_if_any().await? else {
+            return Ok(());
+        };
+        let (mut groups, mut notes, mut releases) = (BTreeMap::new(), Vec::new(), Vec::new());
+        for (transaction, result) in failures {
+            let Some(paid) = transaction.payment() else {
+                if matches!(&transaction.detail, Detail::Cancellation { bank, .. } if bank == own) {
+                    notes.extend(note_of(result, None));
+                }
                 continue;
             };
-            if self
-                .client
-                .payments(&members)
-                .await?
-                .iter()
-                .all(Option::is_none)
-                && self.unless_forgotten(bank, &notes[0]).await.is_some()
-            {
-                let all = Vec::from_iter(notes.into_iter().map(|it| it.rejection));
-                let stand_ins = all.iter().filter_map(|it| it.stand_in.as_deref().cloned());
-                self.client
-                    .pay_atomically(&mut Vec::from_iter(stand_ins))
-                    .await?;
-                self.note(all).await?;
+            let decider = paid.hold.as_ref().and_then(|it| it.decider.as_deref());
+            if decider.is_none_or(|it| it == own) {
+                releases.extend(Release::of(&paid.bank, result));
+            }
+            if paid.bank != own {
+                continue;
+            }
+            notes.extend(note_of(result, Some(&paid.payment())));
+            if let Some(group) = paid.group.filter(|_| paid.held_at.is_none()) {
+                let first = result.seqno.0.saturating_sub(group.position.into());
+                let members: &mut BTreeMap<_, _> = groups.entry((first, group.size)).or_default();
+                members.extend(paid.id.map(|id| (group.position, id)));
             }
         }
-        Ok(())
+        groups.retain(|(_, size), members| members.len() == usize::from(*size));
+        let groups = groups.into_values().map(|it| it.into_values().collect());
+        self.note(groups.collect(), notes, releases).await
     }
 
-    /// [`Self::restore`] for all, once a person has accepted an identity. Only a bank's own key can
-    /// use up its ids, so this gives the banks that have yet to do the same.
-    pub async fn restore_all(&self) -> Result<Vec<String>, Error> {
-        let ids = self.noted.lock().ids();
-        if ids.is_empty() {
-            return Ok(Vec::new());
-        }
-        let trust = &self.client.route.transport.trust;
-        let decisions = trust.decisions();
-        self.restore(ids.clone()).await?;
-        self.release_again(ids).await?;
-        if let Some(bank) = self.bank_if_any().await? {
-            self.append(vec![Line::Restored(bank.into(), decisions)])
-                .await?;
-        }
-        Ok(self.noted.lock().unrestored(decisions))
-    }
-
-    /// Whether `bar` was noted against a payment with the id `first` that the ledger still has. The
-    /// caller has found that id unused, so it has been forgotten rather than lost.
-    pub async fn has_outlived(&self, bar: PaymentId, first: PaymentId) -> Result<bool, Error> {
-        if !self.noted.lock().has(bar) {
-            return Ok(false);
-        }
-        let bank = self.bank().await?;
-        let Some(seqno) = self.noted.lock().find(bank, bar).and_then(|it| it.seqno) else {
-            return Ok(false);
-        };
-        let kept = self.client.transaction(seqno).await.ok();
-        let kept = kept.as_ref().and_then(Transaction::payment);
-        Ok(kept.is_some_and(|it| it.bank == bank && it.id == Some(first)))
-    }
-
-    /// An id that the service has forgotten is free for a new payment. Its transaction is still
-    /// in the ledger, which a lost one's is not. If that cannot be read, it counts as lost.
-    async fn unless_forgotten(&self, bank: &str, note: &Note) -> Option<Rejection> {
-        if let Some(seqno) = note.seqno
-            && let Ok(kept) = self.client.transaction(seqno).await
-            && kept.payment().is_some_and(|it| it.bank == bank)
-            && failed(&kept) == Some(note.rejection.id)
-        {
-            return None;
-        }
-        Some(note.rejection.clone())
-    }
-
-    /// Where the ledger has those with a stand-in as failed. The others' ids are never used again.
-    async fn seqnos_of(&self, all: &[Rejection]) -> Result<HashMap<PaymentId, Seqno>, Error> {
-        let ids = Vec::from_iter(
-            all.iter()
-                .filter_map(|it| it.stand_in.as_ref().and(Some(it.id))),
-        );
-        let found = self.client.payments(&ids).await?.into_iter().flatten();
-        Ok(found
-            .filter_map(|it| Some((failed(&it)?, it.seqno)))
-            .collect())
-    }
-
-    async fn append(&self, lines: Vec<Line>) -> Result<(), Error> {
-        if lines.is_empty() {
+    /// [`Self::note_shown`] for a reply that is passed on as it came.
+    pub(crate) async fn note_in_reply(&self, reply: &[u8]) -> Result<(), Error> {
+        const FAILURES: [&str; 4] = ["rejected", "cancelled", "released", "expired"];
+        let says = |text: &str| FAILURES.iter().any(|it| text.contains(it));
+        if !str::from_utf8(reply).is_ok_and(says) {
             return Ok(());
         }
-        let (trust, path) = (&self.client.route.transport.trust, self.path.clone());
-        let write = trust.blocking(move |_| Ok((file::append(&path, &lines)?, lines)));
-        let written = timeout(self.client.patience.max(SHORTEST_WRITE), write).await;
-        let written = written.unwrap_or_else(|late| Err(io::Error::from(late)));
-        let (left, lines) = written.map_err(|error| Error::Unavailable {
-            last: format!("cannot write {}: {error}", self.path.display()),
-        })?;
-        let mut noted = self.noted.lock();
-        match left {
-            Some(left) => *noted = left,
-            None => lines.into_iter().for_each(|it| noted.add(it)),
+        let reply: Value = kedge_wire::from_json(reply)?;
+        let listed = (reply["transactions"].as_array()).or(reply["payments"].as_array());
+        let all = listed.map_or(std::slice::from_ref(&reply), Vec::as_slice);
+        let failures = (all.iter())
+            .filter(|it| it["status"].as_str().is_some_and(says))
+            .map(Transaction::deserialize);
+        self.note_shown(&failures.collect::<Result<Vec<_>, _>>()?)
+            .await
+    }
+
+    /// Notes *bars*: ids that are to be cancelled if a loss takes the payments that they protect. Each
+    /// may come with the seqno of that payment.
+    pub async fn note_bars(&self, bars: Vec<(Option<Seqno>, PaymentId)>) -> Result<(), Error> {
+        let note = |(seqno, id)| Note {
+            seqno,
+            ..Note::cancelling(id)
+        };
+        let notes = bars.into_iter().map(note).collect();
+        self.note(Vec::new(), notes, Vec::new()).await
+    }
+
+    /// Returns once these are on disk.
+    async fn note(
+        &self,
+        groups: Vec<Vec<PaymentId>>,
+        notes: Vec<Note>,
+        releases: Vec<Release>,
+    ) -> Result<(), Error> {
+        if notes.is_empty() && releases.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let bank = self.bank().await?;
+        let lines = (groups.into_iter().map(|it| Line::Group(bank.into(), it)))
+            .chain(notes.into_iter().map(|it| Line::Note(bank.into(), it)))
+            .chain((releases.into_iter()).map(|it| Line::Release(bank.into(), it)));
+        self.append_notes(lines.collect()).await
+    }
+
+    async fn append_notes(&self, lines: Vec<Line>) -> Result<(), Error> {
+        (self.notebook)
+            .append(self.notes_path(), lines, self.patience)
+            .await
+    }
+
+    /// Those of `ids` of which the folder may have a note, in ascending order.
+    async fn noted_among(
+        &self,
+        ids: impl Iterator<Item = PaymentId>,
+    ) -> Result<Vec<PaymentId>, Error> {
+        (self.notebook)
+            .catch_up(|| self.notes_path(), self.patience)
+            .await?;
+        let mut noted = self.notebook.among(ids);
+        noted.sort_unstable();
+        Ok(noted)
+    }
+
+    async fn notes_about(&self, ids: &[PaymentId]) -> Result<Noted, Error> {
+        (self.notebook)
+            .about(self.notes_path(), ids.into(), self.patience)
+            .await
+    }
+
+    fn notes_path(&self) -> PathBuf {
+        let ledger = self.anchor().minted_for().map(|(it, _)| it.to_string());
+        let name = format!("rejected-{}", ledger.unwrap_or_default());
+        self.route.transport.trust.beside_state(&name)
     }
 
     /// [`Self::bank`], or none for a caller that is no bank.
-    pub async fn bank_if_any(&self) -> Result<Option<&str>, Error> {
+    async fn bank_if_any(&self) -> Result<Option<&str>, Error> {
+        if let Some(None) = self.bank.get() {
+            return Ok(None);
+        }
         match self.bank().await {
             Err(no_bank) if no_bank.code() == Code::Forbidden => Ok(None),
             bank => bank.map(Some),
         }
     }
 
-    /// The name of the client's bank. Each caller asks until it is known, since in turn they would
-    /// use up their patience one after another.
+    /// The name of the client's bank. It is known once a replica has answered any call.
     pub async fn bank(&self) -> Result<&str, Error> {
-        if let Some(known) = self.bank.get() {
+        if let Some(Some(known)) = self.bank.get() {
             return Ok(known);
         }
-        let name = self.reader.controls().await?.bank;
-        Ok(self.bank.get_or_init(|| name))
+        let name = self.controls().await?.bank;
+        let known = self.bank.get_or_init(|| Some(name)).as_deref();
+        known.ok_or_else(|| Error::Settings("this key has become a bank's; start again".into()))
     }
 }
 
-/// Its id, if it is a payment that moved no money and never will.
-fn failed(transaction: &Transaction) -> Option<PaymentId> {
-    let payment = transaction.payment()?;
-    (payment.id).filter(|_| !matches!(payment.outcome, Outcome::Settled | Outcome::Held))
+fn is_failure(result: &PaymentResult) -> bool {
+    result.id.is_some() && has_failed(result.status)
+}
+
+/// How to put `result` back, if it is a failure of the payment `sent`, or a cancellation.
+fn note_of(result: PaymentResult, sent: Option<&Payment>) -> Option<Note> {
+    let id = result.id.filter(|_| has_failed(result.status))?;
+    let Some(sent) = sent.filter(|_| result.status != PaymentStatus::Cancelled) else {
+        return Some(Note::cancelling(id));
+    };
+    Some(Note {
+        id,
+        stand_in: Some(StandIn::of(sent).into()),
+        seqno: Some(result.seqno),
+        time: result.time,
+    })
+}
+
+/// The refusal of what had to go first says nothing of the caller's own request.
+fn before_sending(error: Error) -> Error {
+    match error {
+        Error::Refused { status, problem } if !crate::retry::is_about_attempt(status) => {
+            let last = problem.message;
+            Error::Unavailable { last }
+        }
+        other => other,
+    }
+}
+
+/// The caller's own request has been applied, whatever has failed since.
+fn after_sending(error: Error) -> Error {
+    match error.in_doubt() {
+        error @ (Error::OutcomeUnknown { .. } | Error::Halted(_)) => error,
+        other => Error::OutcomeUnknown {
+            last: other.to_string(),
+        },
+    }
 }

@@ -178,6 +178,11 @@ impl Client {
                         return Err(given_up(failure, course.in_doubt));
                     }
                     let outcome = self.attempt(node, &on, &request, limit).await;
+                    if self.bank.get().is_none()
+                        && let Some(signer) = on.signer()
+                    {
+                        self.bank.get_or_init(|| signer.bank);
+                    }
                     if matches!(outcome, Err(Failure::Answered { status: 403, .. }))
                         && asked.is_some_and(|_| on.signer() != signer)
                         && (signer.is_none() || !std::mem::replace(&mut has_changed_signer, true))
@@ -406,7 +411,13 @@ impl Client {
             sleep(SLOW).await;
             let moved = async {
                 pulse.excuse(grace.min(limit));
-                sleep(hold + grace.max(stay).min(limit)).await;
+                sleep(grace.max(stay).min(limit)).await;
+                if !hold.is_zero() && sent == 0 {
+                    let _either_way =
+                        timeout(hold, self.route.until_passed_over(node, needs_replica)).await;
+                } else {
+                    sleep(hold).await;
+                }
                 loop {
                     self.route.moved_from(node, needs_replica, &unable).await;
                     if !is_moving() {

@@ -114,6 +114,17 @@ impl Route {
         }
     }
 
+    /// The same at leisure, for a read that a node may hold. One that is paused never ends it.
+    pub(crate) async fn until_passed_over(self: &Arc<Self>, node: Node, needs_replica: bool) {
+        loop {
+            sleep(PULSE).await;
+            let preferred = self.survey_if_older_than(2 * PULSE, needs_replica);
+            if (self.nodes.lock()).is_worth_leaving(node, preferred, &[], Instant::now()) {
+                return;
+            }
+        }
+    }
+
     /// Keeps asking, and returns once the preferred node is likely to serve a call.
     pub(crate) async fn until_promising(self: &Arc<Self>, needs_replica: bool) {
         loop {

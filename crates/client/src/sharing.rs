@@ -1,6 +1,6 @@
 //! Lets small calls that are made together share one request, and so one order.
 //!
-//! Only payments by id and decisions are shared, and never atomic ones. The service judges each of
+//! Only payments by id, decisions and look-ups are shared, and never atomic ones. The service judges each of
 //! those by itself, and any of them may be sent again in other company.
 //!
 //! Invariants:
@@ -13,11 +13,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use kedge_trust::Code;
-use kedge_wire::PaymentResult;
 use parking_lot::Mutex;
 use tokio::runtime::{self, Handle};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::connection::LONG_BYTES;
 use crate::departures::{Departures, InFlight};
@@ -26,10 +25,15 @@ use crate::{Client, Error};
 
 /// A shared request goes by the rules for short ones.
 const ROOM: usize = LONG_BYTES;
-/// A key in hardware may have hung, and the attempt will say so.
-const LONGEST_WAIT_FOR_KEY: Duration = Duration::from_secs(1);
+/// Unless it begins with items as heavy as this. On a slow link a long request is waited for, where a
+/// hundred short ones would each seem to have been lost.
+const HEAVY: usize = 1 << 10;
+const ROOM_FOR_HEAVY: usize = 1 << 20;
 
 pub(crate) trait Item: Clone + Send + Sync + 'static {
+    type Answer: Send + 'static;
+    const IS_SIGNED: bool = true;
+
     fn sharing(client: &Client) -> &Sharing<Self>;
 
     /// About how many bytes it adds to a request, or `None` if it is known to be refused.
@@ -41,40 +45,44 @@ pub(crate) trait Item: Clone + Send + Sync + 'static {
         items: &[Self],
         course: &mut Course,
         goes_on: GoesOn<'_>,
-    ) -> impl Future<Output = Result<Vec<PaymentResult>, Error>> + Send;
+    ) -> impl Future<Output = Result<Vec<Self::Answer>, Error>> + Send;
 }
 
-pub(crate) struct Sharing<T> {
+pub(crate) struct Sharing<T: Item> {
     departures: Departures,
     open: Mutex<Option<Open<T>>>,
 }
 
 /// A request that has yet to leave.
-struct Open<T> {
+struct Open<T: Item> {
     calls: mpsc::UnboundedSender<Call<T>>,
     room: usize,
     patience: Duration,
+    trusts_mirrors: bool,
     /// Its task's. A caller on another could not keep that running.
     runtime: runtime::Id,
 }
 
-struct Call<T> {
+struct Call<T: Item> {
     items: Vec<T>,
-    reply: oneshot::Sender<Reply>,
+    reply: oneshot::Sender<Reply<T>>,
 }
 
 /// With no outcome, the call is to go on alone.
-type Reply = (Course, Option<Result<Vec<PaymentResult>, Error>>);
+type Reply<T> = (Course, Option<Result<Vec<<T as Item>::Answer>, Error>>);
 
-enum Way {
+enum Way<T: Item> {
     Alone(Option<InFlight>),
-    Shared(oneshot::Receiver<Reply>),
+    Shared(oneshot::Receiver<Reply<T>>),
 }
 
-impl<T> Default for Sharing<T> {
+impl<T: Item> Default for Sharing<T> {
     fn default() -> Self {
         Self {
-            departures: Departures::default(),
+            departures: match T::IS_SIGNED {
+                true => Departures::default(),
+                false => Departures::of_reads(),
+            },
             open: Mutex::new(None),
         }
     }
@@ -86,7 +94,7 @@ impl Client {
         &self,
         items: &[T],
         course: &mut Course,
-    ) -> Result<Vec<PaymentResult>, Error> {
+    ) -> Result<Vec<T::Answer>, Error> {
         let _in_flight = match self.way_for(items) {
             Way::Alone(in_flight) => in_flight,
             Way::Shared(reply) => {
@@ -105,7 +113,7 @@ impl Client {
         T::send(self, items, course, &to_the_end).await
     }
 
-    fn way_for<T: Item>(&self, items: &[T]) -> Way {
+    fn way_for<T: Item>(&self, items: &[T]) -> Way<T> {
         let add = |sum: usize, item: &T| Some(sum + item.weight()?).filter(|it| *it <= ROOM / 2);
         let Some(weight @ 1..) = items.iter().try_fold(0, add) else {
             return Way::Alone(None);
@@ -115,15 +123,20 @@ impl Client {
         open.take_if(|it| it.calls.is_closed());
         if open.is_none()
             && departures.next(now).is_none()
-            && self.until_key_is_free().now_or_never().is_some()
+            && (!T::IS_SIGNED || self.until_key_is_free().now_or_never().is_some())
         {
             return Way::Alone(Some(departures.depart(now)));
         }
+        let room = match weight / items.len() {
+            HEAVY.. => ROOM_FOR_HEAVY,
+            _ => ROOM,
+        };
         let (reply, replied) = oneshot::channel();
         let (items, runtime) = (items.into(), Handle::current().id());
         let mut call = Call { items, reply };
         if let Some(open) = &mut *open
             && (open.patience, open.runtime) == (self.patience, runtime)
+            && open.trusts_mirrors == self.trusts_mirrors
             && open.room >= weight
         {
             open.room -= weight;
@@ -135,8 +148,9 @@ impl Client {
         let (calls, joined) = mpsc::unbounded_channel();
         *open = Some(Open {
             calls,
-            room: ROOM - weight,
+            room: room - weight,
             patience: self.patience,
+            trusts_mirrors: self.trusts_mirrors,
             runtime,
         });
         // The caller may drop its client as soon as it has the reply, and that must be the last save.
@@ -156,7 +170,9 @@ async fn gather<T: Item>(
 ) {
     let departures = &T::sharing(&client).departures;
     departures.until_due().await;
-    let _either_way = timeout(LONGEST_WAIT_FOR_KEY, client.until_key_is_free()).await;
+    if T::IS_SIGNED {
+        client.until_key_is_free().await;
+    }
     let _in_flight = departures.depart(Instant::now());
     joined.close();
     let mut calls = vec![first];
@@ -172,7 +188,9 @@ async fn carry<T: Item>(client: &Client, mut calls: Vec<Call<T>>) {
         let items = Vec::from_iter(calls.iter().flat_map(|it| &it.items).cloned());
         let has_company = calls.len() > 1;
         // That is also how a node says that it cannot look one of the ids up.
-        let is_suspect = |course: &Course| has_company && course.last == Some(Code::CatchingUp);
+        let is_suspect = |course: &Course| {
+            has_company && matches!(course.last, Some(Code::CatchingUp | Code::HistoryUnread))
+        };
         let waiting = Mutex::new(&mut calls);
         let has_lost_one = || waiting.lock().iter().any(|it| it.reply.is_closed());
         let all_are_dropped = std::future::poll_fn(|context| {

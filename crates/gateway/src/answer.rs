@@ -7,15 +7,15 @@
 use futures::future::join_all;
 use kedge_books::Reason;
 use kedge_client::wire::{PaymentResult, PaymentStatus};
-use kedge_client::{Decision, PaymentId, Transaction};
+use kedge_client::{Decision, PaymentId, StandIn, Transaction};
 use kedge_iso20022::status::{Status, Told};
 use kedge_iso20022::{Amount, Body, Fault, Item, Names, Objection, Paid, Query, Transfer, Verdict};
 use kedge_trust::Seqno;
 
 use crate::agents::{id_of, id_of_key};
 use crate::bars::Bars;
-use crate::gather::Unanswered;
-use crate::inbox::{attached, rejection};
+use crate::inbox::attached;
+use crate::unanswered::Unanswered;
 use crate::{Gateway, reasons, terms};
 
 pub(crate) enum Answer {
@@ -79,9 +79,11 @@ impl Gateway {
             return Err(payment.expect_err("a sound one has its ids").into());
         };
         let bars = Bars::of(item);
-        let noted = [id].into_iter().chain(bars.both());
-        self.rejections.restore(noted.collect()).await?;
-        let is_barred = self.bars.ask(bars).await?;
+        let [anywhere, between] = bars.both();
+        self.client
+            .restore_rejections(&[id, anywhere, between])
+            .await?;
+        let is_barred = bars.are_set(&self.client).await?;
         let fault = match payment {
             Ok(_) if is_barred => reasons::fault(Reason::IdConflict),
             Ok(payment) => match self.send(payment).await? {
@@ -90,23 +92,27 @@ impl Gateway {
                     ..
                 }) => reasons::fault(why),
                 Err(fault) => fault,
-                Ok(result) => return self.noted(id, result, None).await,
+                Ok(result) => return self.of_own(id, result).await,
             },
             Err(fault) => fault,
         };
         // A payment settles, and its answer is lost. It comes again under a new MsgId, or to a
         // gateway whose file of agents has changed. A rejection would say that it was never paid.
         let earlier = match is_barred {
-            true => self.lookups.ask(id).await?.ok_or_else(|| fault.clone())?,
+            true => self
+                .client
+                .payment(id)
+                .await?
+                .ok_or_else(|| fault.clone())?,
             false => self.use_up(id).await?,
         };
         let result = PaymentResult::of(&earlier).ok_or_else(|| fault.clone())?;
-        let told @ (result, _) = &self.noted(id, result, Some(&earlier)).await?;
-        let Some(bar) = Bars::against(item, earlier.payment()) else {
-            return Ok(told.clone());
+        let Some(bar) = Bars::against(item, earlier.payment()).filter(|_| !StandIn::is(&earlier))
+        else {
+            return self.of_own(id, result).await;
         };
-        if !has_failed(*result) {
-            self.notes.ask(rejection(bar, None)).await?;
+        if !has_failed(result) {
+            self.client.note_bars(vec![(None, bar)]).await?;
         }
         Err(fault.into())
     }
@@ -117,24 +123,19 @@ impl Gateway {
         let id = id_of(&item.names, key);
         // It may have been paid under another header, or by an earlier release.
         let is_this = |it: &Transaction| Bars::against(item, it.payment()).is_none();
-        let found = self.lookups.ask(id).await?.filter(is_this);
+        let found = self.client.payment(id).await?.filter(is_this);
         let result = found.as_ref().and_then(PaymentResult::of);
-        (self.noted(id, result.ok_or_else(|| why.clone())?, found.as_ref())).await
+        self.of_own(id, result.ok_or_else(|| why.clone())?).await
     }
 
-    /// Gives `result` back once a loss can no longer turn it from a rejection into a payment.
-    async fn noted(
-        &self,
-        id: PaymentId,
-        result: PaymentResult,
-        found: Option<&Transaction>,
-    ) -> Done {
-        if has_failed(result) {
-            let recorded = found.and_then(Transaction::payment);
-            self.notes.ask(rejection(id, recorded)).await?;
+    /// The answer for this bank's payment. A stand-in's deadline was not the transfer's.
+    async fn of_own(&self, id: PaymentId, mut result: PaymentResult) -> Done {
+        if matches!(result.reason, Some(Reason::TooLate | Reason::GroupFailed))
+            && (self.client.payment(id).await?).is_some_and(|it| StandIn::is(&it))
+        {
+            (result.status, result.reason) = (PaymentStatus::Cancelled, None);
         }
-        let bank = self.rejections.bank();
-        Ok(self.explained(bank, result).await)
+        Ok(self.explained(self.client.bank(), result).await)
     }
 
     /// A reason that cannot be read holds up no answer.
@@ -147,7 +148,7 @@ impl Gateway {
             let id = result
                 .id
                 .filter(|_| result.status == PaymentStatus::Released)?;
-            let hold = self.lookups_by_bank.ask((payer.await.ok()?.into(), id));
+            let hold = self.client.payment_of(payer.await.ok()?, id);
             self.objection(&hold.await.ok()??).await.ok()?
         };
         (result, objection.await)
@@ -158,18 +159,18 @@ impl Gateway {
     /// A transfer to a new agent is rejected, and paid under another UETR once the file of agents is
     /// mended. The first message is delivered again, and would now settle too.
     async fn use_up(&self, id: PaymentId) -> Result<Transaction, Unanswered> {
-        if let Some(found) = self.lookups.ask(id).await? {
+        if let Some(found) = self.client.payment(id).await? {
             return Ok(found);
         }
-        self.cancellations.ask(id).await?;
+        self.client.cancel(id).await?;
         let open = || Unanswered::new("its UETR is not cancelled; send the same message again");
-        self.lookups.ask(id).await?.ok_or_else(open)
+        self.client.payment(id).await?.ok_or_else(open)
     }
 
     async fn find(&self, Item { names, content, .. }: &Item<Query>) -> Done {
         let query = content.as_ref().map_err(Fault::clone)?;
         let id = id_of(names, &query.key);
-        let found = self.lookups.ask(id).await?;
+        let found = self.client.payment(id).await?;
         let unknown = "OrgnlUETR or OrgnlTxId names nothing that this bank has sent, but it may be on its way";
         let result = found.as_ref().and_then(PaymentResult::of);
         let result = result.ok_or_else(|| Fault::new("AG09", unknown))?;
@@ -180,7 +181,7 @@ impl Gateway {
         {
             return Err(of_another(element));
         }
-        self.noted(id, result, found.as_ref()).await
+        self.of_own(id, result).await
     }
 
     async fn decide(&self, Item { names, content, .. }: &Item<Verdict>) -> Done {
@@ -192,10 +193,7 @@ impl Gateway {
             confirm: verdict.accepts,
             was_settled: false,
         };
-        let found = self
-            .lookups_by_bank
-            .ask((payer.into(), decision.id))
-            .await?;
+        let found = self.client.payment_of(payer, decision.id).await?;
         let hold = found.as_ref().and_then(as_named);
         let hold = hold.ok_or_else(|| reasons::fault(Reason::UnknownHold))?;
         if let Some(element) = verdict.about.contradiction(names, &hold) {
@@ -204,7 +202,7 @@ impl Gateway {
         if let Some((hold, why)) = found.as_ref().zip(verdict.objection.as_ref()) {
             self.send_objection(hold, why).await?;
         }
-        let result = self.decisions.ask(decision).await?;
+        let result = self.client.decide(&[decision]).await?[0];
         Ok(self.explained(async { Ok(payer) }, result).await)
     }
 }
@@ -259,7 +257,7 @@ async fn each<'a, T, F: Future<Output = Done>>(
         let status = match done {
             Ok((result, objection)) => return reasons::told(names, result, objection),
             Err(Failure::Fault(fault)) => faulty(fault),
-            Err(Failure::Unanswered(why)) => Status::Untold(why.0),
+            Err(Failure::Unanswered(why)) => Status::Untold(why.in_doubt().0),
         };
         Told {
             names,

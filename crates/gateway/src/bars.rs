@@ -48,14 +48,10 @@ impl Bars {
             _ => Some(own.anywhere),
         }
     }
-}
 
-/// For each transfer, whether the ledger has one of its bars.
-pub(crate) async fn are_set(client: Client, all: Vec<Bars>) -> Result<Vec<bool>, Error> {
-    let ids = Vec::from_iter(all.into_iter().flat_map(Bars::both));
-    let found = client.payments(&ids).await?;
-    Ok(found
-        .chunks(2)
-        .map(|it| it.iter().any(Option::is_some))
-        .collect())
+    /// Whether the ledger has either.
+    pub(crate) async fn are_set(self, client: &Client) -> Result<bool, Error> {
+        let found = client.payments(&self.both()).await?;
+        Ok(found.iter().any(Option::is_some))
+    }
 }

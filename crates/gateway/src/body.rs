@@ -10,8 +10,6 @@ use kedge_trust::Code;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use crate::gather::Unanswered;
-
 /// For the bytes of all the requests that are under way.
 static ROOM: Semaphore = Semaphore::const_new(64 << 20);
 
@@ -28,7 +26,7 @@ pub(crate) async fn receive(
     let unreceived = |status, code, text| Unreceived { status, code, text };
     let take = |bytes: usize| {
         ROOM.try_acquire_many(bytes as u32).map_err(|_| {
-            let text = Unanswered::busy().0.text;
+            let text = "the gateway is busy; send the same message again".into();
             unreceived(StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable, text)
         })
     };

@@ -15,7 +15,7 @@ use kedge_iso20022::{Fault, MAX_MESSAGE_BYTES, Names, Writer, status};
 use kedge_trust::{Code, Seqno};
 
 use crate::answer::{Answer, Failure};
-use crate::gather::Unanswered;
+use crate::unanswered::Unanswered;
 use crate::{Gateway, body, json, new_header, watch};
 
 pub(crate) fn router(gateway: Gateway) -> Router {
@@ -75,6 +75,7 @@ async fn message(State(gateway): State<Arc<Gateway>>, body: Body) -> Response {
             return refusal(StatusCode::BAD_REQUEST, &message.names, &fault);
         }
         Answer::Delivery(Err(Failure::Unanswered(why))) => {
+            let why = why.in_doubt();
             return problem(
                 StatusCode::SERVICE_UNAVAILABLE,
                 why.code(),

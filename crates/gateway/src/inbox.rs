@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use kedge_books::{Outcome, RecordedPayment};
 use kedge_client::wire::{Kinds, Page, PageParameters, PaymentResult};
-use kedge_client::{Error, PaymentId, Rejection, Release, Transaction};
+use kedge_client::{Error, PaymentId, Transaction};
 use kedge_iso20022::cash::{Account, Entry};
 use kedge_iso20022::{
     Fault, Item, Key, Names, Objection, Single, Transfer, Writer, read_single, status,
@@ -21,30 +21,24 @@ use crate::{Gateway, IN_FLIGHT, new_header, reasons};
 impl Gateway {
     /// A page of settled payments that were never held, or of holds and their endings.
     pub(crate) async fn inbox(&self, which: &PageParameters) -> Result<String, Error> {
-        let bank = self.rejections.bank().await?;
+        let bank = self.client.bank().await?;
         let page = self.client.page(which).await?;
         let payments = page.transactions.iter().filter_map(Transaction::payment);
         let is_unlisted =
             |it: &RecordedPayment| it.bank == *bank && self.agents.owner(&it.to).is_none();
-        let unsure = payments
-            .clone()
-            .filter(|it| may_only_decide(bank, it) || is_unlisted(it));
+        let unsure = payments.filter(|it| may_only_decide(bank, it) || is_unlisted(it));
         let mut own = HashSet::new();
         for account in HashSet::<&str>::from_iter(unsure.map(|it| it.to.as_str())) {
             if self.owns(account).await? {
                 own.insert(account);
             }
         }
-        let rejected = payments
-            .filter(|it| it.bank == *bank)
-            .filter_map(ended_in_rejection);
-        self.note_endings(&Vec::from_iter(rejected)).await?;
         // A reason that cannot be read holds up no page.
         let objections = Vec::from_iter(page.transactions.iter().map(|it| self.objection(it)));
         let objections = stream::iter(objections).buffered(IN_FLIGHT).try_collect();
         let objections: Vec<_> = objections.await.unwrap_or_default();
         let parts = self.later_parts(bank, &page).await;
-        let (mut out, mut released) = (open_page(&page), Vec::new());
+        let mut out = open_page(&page);
         for (at, transaction) in page.transactions.iter().enumerate() {
             let Some(payment) = transaction.payment() else {
                 continue;
@@ -57,10 +51,6 @@ impl Gateway {
             let is_incoming = payment.bank != *bank
                 || self.agents.owner(&payment.to) == Some(bank)
                 || own.contains(payment.to.as_str());
-            if is_incoming {
-                let ending = PaymentResult::of(transaction);
-                released.extend(ending.and_then(|it| Release::of(&payment.bank, it)));
-            }
             let is_shown = match payment.held_at {
                 Some(_) => which.kinds == Some(Kinds::Holds),
                 None => is_incoming && matches!(payment.outcome, Outcome::Settled | Outcome::Held),
@@ -72,16 +62,7 @@ impl Gateway {
             }
         }
         out.close("Inbox");
-        self.rejections.note_releases(released).await?;
         Ok(out.take())
-    }
-
-    /// An ending lacks its hold's attachment. If that cannot be read, to cancel the id is safe.
-    async fn note_endings(&self, ids: &[PaymentId]) -> Result<(), Error> {
-        let holds = self.client.payments(ids).await.unwrap_or_default();
-        let hold = |at: usize| holds.get(at)?.as_ref()?.payment();
-        let rejections = (ids.iter().enumerate()).map(|(at, id)| rejection(*id, hold(at)));
-        self.rejections.note(rejections.collect()).await
     }
 
     /// Those returns on `page` that the ledger has not checked against their originals, since an earlier
@@ -224,22 +205,4 @@ fn may_only_decide(bank: &str, payment: &RecordedPayment) -> bool {
 /// The one transfer in a payment's attachment.
 pub(crate) fn attached(payment: &RecordedPayment) -> Option<Item<Transfer>> {
     read_single(&payment.attachment.as_ref()?.0)
-}
-
-/// For the ending of a gateway's hold that the inbox gives as RJCT.
-fn ended_in_rejection(payment: &RecordedPayment) -> Option<PaymentId> {
-    let id = payment.id.filter(|id| Key::parse(id.as_str()).is_some())?;
-    let has_failed = payment.held_at.is_some() && payment.outcome != Outcome::Settled;
-    has_failed.then_some(id)
-}
-
-/// How to put back the failure of `id`, which the ledger has as `recorded`.
-///
-/// A desk's hold is refused, and its retry settles. A loss takes both. If a gateway that had shown
-/// the refusal now cancelled that id, the retry could not be sent again.
-pub(crate) fn rejection(id: PaymentId, recorded: Option<&RecordedPayment>) -> Rejection {
-    match recorded.filter(|it| attached(it).is_none()) {
-        Some(no_transfer) => Rejection::retriable(id, no_transfer.payment()),
-        None => Rejection { id, stand_in: None },
-    }
 }

@@ -1,7 +1,7 @@
 //! A bank's part of the service's JSON API, at the service's own paths.
 //!
 //! Invariant: a payment or a decision that the service did not answer gets a 504, and only the same
-//! request again can tell. The gateway stores nothing, so it cannot know that nobody sent it before.
+//! request again can tell. The gateway stores no request, so it cannot know that nobody sent it before.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +27,6 @@ use tokio::sync::SemaphorePermit;
 
 use crate::Gateway;
 use crate::body::{self, Unreceived};
-use crate::gather::Unanswered;
 
 const JSON: &str = "application/json";
 /// A request is checked before it shares another's, and its bank's name plays no part in that.
@@ -96,14 +95,8 @@ async fn pay(State(gateway): Shared, uri: Uri, body: Body) -> Reply {
         return Err(malformed("give both `channel` and `sequence`, or neither"));
     }
     request.by(ANY_BANK).map_err(malformed)?;
-    let results = match (&*request.payments, &request.channel, request.atomic) {
-        // Those that come close together share a request, and so a signature.
-        ([single], None, false) => vec![gateway.payments.ask(single.clone()).await?],
-        _ => {
-            let paid = gateway.client.pay_telling_doubt(&request).await;
-            paid.map_err(Error::in_doubt)?.0
-        }
-    };
+    let paid = gateway.client.pay_telling_doubt(&request).await;
+    let (results, _) = paid.map_err(Error::in_doubt)?;
     json(&PaymentResults {
         channel: request.channel.map(Into::into),
         sequence: request.sequence,
@@ -114,9 +107,9 @@ async fn pay(State(gateway): Shared, uri: Uri, body: Body) -> Reply {
 async fn decide(State(gateway): Shared, uri: Uri, body: Body) -> Reply {
     let (request, _room): (DecisionsRequest, _) = receive(&uri, body).await?;
     request.by(ANY_BANK).map_err(malformed)?;
-    let results = match (&*request.decisions, request.atomic) {
-        ([single], false) => vec![gateway.decisions.ask(single.clone()).await?],
-        (all, atomic) => gateway.rejections.decide(all, atomic).await?,
+    let results = match request.atomic {
+        true => gateway.client.decide_atomically(&request.decisions).await?,
+        false => gateway.client.decide(&request.decisions).await?,
     };
     json(&PaymentResults {
         channel: None,
@@ -229,19 +222,6 @@ impl From<Error> for Refusal {
             tracing::warn!("{error}");
         }
         Self::of(&error)
-    }
-}
-
-impl From<Unanswered> for Refusal {
-    fn from(Unanswered(fault, cause): Unanswered) -> Self {
-        let busy = || {
-            Self::new(
-                StatusCode::SERVICE_UNAVAILABLE,
-                Code::Overloaded,
-                fault.text,
-            )
-        };
-        cause.map_or_else(busy, |error| Self::of(&error))
     }
 }
 

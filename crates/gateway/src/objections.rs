@@ -9,7 +9,7 @@ use kedge_iso20022::Objection;
 
 use crate::Gateway;
 use crate::agents::hashed;
-use crate::gather::Unanswered;
+use crate::unanswered::Unanswered;
 
 impl Gateway {
     /// If the ledger rejects the message, as for a frozen account, the hold is refused with no reason.
@@ -21,7 +21,7 @@ impl Gateway {
         let is_open = PaymentResult::of(hold).is_some_and(|it| it.status == PaymentStatus::Held);
         if is_open
             && let (Some(held), Some((payee, id))) = (hold.payment(), self.objection_name(hold))
-            && payee == self.rejections.bank().await?
+            && payee == self.client.bank().await?
             && self.has_messages().await?
         {
             let message = Payment {
@@ -32,7 +32,7 @@ impl Gateway {
                 attachment: Some(Attachment(why.to_bytes())),
                 ..Payment::default()
             };
-            self.payments.ask(message).await?;
+            self.pay_one(message).await?;
         }
         Ok(())
     }
@@ -48,7 +48,7 @@ impl Gateway {
         let Some((payee, id)) = name.flatten() else {
             return Ok(None);
         };
-        let found = self.lookups_by_bank.ask((payee.into(), id)).await?;
+        let found = self.client.payment_of(payee, id).await?;
         let attachment = found
             .as_ref()
             .and_then(|it| it.payment()?.attachment.as_ref());

@@ -19,7 +19,7 @@ use kedge_iso20022::{Amount, Fault, Key};
 
 use crate::Gateway;
 use crate::agents::hashed;
-use crate::gather::Unanswered;
+use crate::unanswered::Unanswered;
 
 /// Of one original, with those of parts that the ledger rejected.
 const MAX_MARKS: usize = 100;
@@ -30,14 +30,11 @@ impl Gateway {
         &self,
         payment: Payment,
     ) -> Result<Result<PaymentResult, Fault>, Unanswered> {
-        let alone = async |payment| self.payments.ask(payment).await.map(Ok);
+        let alone = async |payment| Ok(Ok(self.pay_one(payment).await?));
         let Some(name) = payment.returns.as_deref() else {
             return alone(payment).await;
         };
-        let found = self
-            .lookups_by_bank
-            .ask((name.bank.clone(), name.id))
-            .await?;
+        let found = self.client.payment_of(&name.bank, name.id).await?;
         let original = found
             .as_ref()
             .and_then(|it| Some((it.seqno, it.payment()?)));
@@ -49,7 +46,7 @@ impl Gateway {
             // The seqno tells two payments with one id apart.
             let own = format!("{number}\0{seqno}\0{}\0{}", name.bank, name.id);
             let id = hashed("part", own.as_bytes());
-            let mut mark = self.lookups.ask(id).await?;
+            let mut mark = self.client.payment(id).await?;
             if mark.is_none() {
                 if returned == 0 && (payment.amount == whole || !self.has_messages().await?) {
                     return alone(payment).await;
@@ -57,13 +54,14 @@ impl Gateway {
                 if payment.amount > whole - returned {
                     return Ok(Err(too_much(whole - returned, &payment.currency)));
                 }
-                let result = self.groups.ask(with_mark(&payment, id, returned)).await?;
+                let mut group = with_mark(&payment, id, returned);
+                let result = self.client.pay_atomically(&mut group).await?[0];
                 if (result.status, result.reason)
                     != (PaymentStatus::Refused, Some(Reason::GroupFailed))
                 {
                     return Ok(Ok(result));
                 }
-                mark = self.lookups.ask(id).await?;
+                mark = self.client.payment(id).await?;
             }
             let unread =
                 || Unanswered::new("an earlier part is unread; send the same message again");

@@ -12,8 +12,8 @@ use kedge_trust::Seqno;
 
 use crate::agents::{hashed, id_of_key};
 use crate::answer::{Failure, as_named, of_another};
-use crate::gather::Unanswered;
 use crate::inbox::{no_document, open_item, open_page};
+use crate::unanswered::Unanswered;
 use crate::{Gateway, IN_FLIGHT, reasons};
 
 const PREFIX: &str = "recall";
@@ -28,9 +28,9 @@ impl Gateway {
         let message = Payment {
             id: Some(hashed(PREFIX, &attachment)),
             attachment: Some(Attachment(attachment)),
-            ..self.way(recall, self.rejections.bank().await?).await?
+            ..self.way(recall, self.client.bank().await?).await?
         };
-        let result = self.payments.ask(message).await?;
+        let result = self.pay_one(message).await?;
         let cancelled = || Fault::new("DS02", "this bank has cancelled the message's id");
         match result.status {
             PaymentStatus::Settled => Ok(result.seqno),
@@ -50,8 +50,10 @@ impl Gateway {
                 .ok_or_else(|| Fault::new("RC01", unlisted))?,
             false => sender,
         };
-        let name = (payer.into(), id_of_key(&recall.key));
-        let found = self.lookups_by_bank.ask(name).await?;
+        let found = self
+            .client
+            .payment_of(payer, id_of_key(&recall.key))
+            .await?;
         let paid = (found.as_ref().and_then(Transaction::payment))
             .filter(|it| !matches!(it.outcome, Outcome::Rejected(_)));
         let unknown = "OrgnlUETR or OrgnlTxId names no payment between these banks";
@@ -78,7 +80,7 @@ impl Gateway {
 
     /// A page of the recalls and answers to this bank.
     pub(crate) async fn recalls(&self, which: &PageParameters) -> Result<String, Unanswered> {
-        let bank = self.rejections.bank().await?;
+        let bank = self.client.bank().await?;
         let page = self.client.page(which).await?;
         let is_due = |it: &RecordedPayment| {
             (it.amount, it.outcome) == (0, Outcome::Settled)

@@ -99,8 +99,9 @@ class Files:
         deadline = time.monotonic() + timeout
         with ExitStack() as held:
             queue = _queues.setdefault(self._folder, threading.RLock())
-            if queue.acquire(timeout=QUEUE_TIMEOUT):
-                held.callback(queue.release)
+            # First, so that no interrupt leaves it held.
+            held.callback(_release, queue)
+            queue.acquire(timeout=QUEUE_TIMEOUT)
             folder = os.open(self._folder, os.O_RDONLY)
             held.callback(os.close, folder)
             # A child that another thread has forked meanwhile would otherwise keep the lock.
@@ -117,15 +118,15 @@ class Files:
         _replace(self.certificate.resolve(), pem)
 
 
-def open_own(path: Path) -> int:
+def open_own(path: Path, flags: int = 0) -> int:
     """Opens or makes a file that is written in place. Another user's is replaced by a copy."""
     try:
-        return os.open(path, os.O_RDWR | os.O_CREAT, 0o666)
+        return os.open(path, os.O_RDWR | os.O_CREAT | flags, 0o666)
     except PermissionError:
         if not path.exists():
             raise
-        _replace(path, path.read_text("ascii", "ignore"))
-        return os.open(path, os.O_RDWR)
+        _replace(path, path.read_text("utf-8", "ignore"))
+        return os.open(path, os.O_RDWR | flags)
 
 
 def sync(path: Path) -> None:
@@ -141,6 +142,11 @@ def _state_in(text: bytes) -> State:
     return State.from_json(shapes.read(text, shapes.STATE))
 
 
+def _release(lock: "threading.RLock") -> None:
+    with suppress(RuntimeError):
+        lock.release()
+
+
 def _try_lock(folder: int, deadline: float) -> bool:
     try:
         fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -154,7 +160,7 @@ def _try_lock(folder: int, deadline: float) -> bool:
 def _replace(path: Path, text: str) -> None:
     handle, draft = tempfile.mkstemp(prefix=f"{path.name}.", suffix=".new", dir=path.parent)
     try:
-        with os.fdopen(handle, "w") as file:
+        with os.fdopen(handle, "w", encoding="utf-8") as file:
             file.write(text)
             file.flush()
             os.fchmod(handle, 0o644)

@@ -1,18 +1,18 @@
 //! The file of a folder's rejections, which is only appended to.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::PaymentId;
-use kedge_trust::Seqno;
+use kedge_books::{Payment, PaymentId};
+use kedge_trust::{Seqno, Time};
 use kedge_wire::files::lock_within;
+use kedge_wire::{PaymentResult, PaymentStatus};
 use serde::{Deserialize, Serialize};
 
-use super::{Rejection, Release};
 use crate::trust::{LOCK_TIMEOUT, open_own};
 
 /// A longer file takes the place of the one before it, once that [may go](may_go).
@@ -21,7 +21,7 @@ const LONGEST_FILE: u64 = 16 << 20;
 const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
 
 /// Each begins with its bank, since several may share a folder.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(untagged)]
 pub(super) enum Line {
     Note(String, Note),
@@ -35,66 +35,102 @@ pub(super) enum Line {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Note {
-    #[serde(flatten)]
-    pub(super) rejection: Rejection,
+    pub(super) id: PaymentId,
+    /// Without one, the id is cancelled.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) stand_in: Option<Box<Payment>>,
     /// Where the ledger had it, if it has a stand-in. For a bar, where it had the payment that came first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) seqno: Option<Seqno>,
+    /// With it, a reader of old pages does not displace the note of an id's later use.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) time: Option<Time>,
+}
+
+/// The ending of a hold that moved no money.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Release {
+    pub(super) payer: String,
+    pub(super) hold: PaymentId,
+    time: Time,
+    /// Release 0.6.0 wrote none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) seqno: Option<Seqno>,
 }
 
+impl Note {
+    pub(super) fn cancelling(id: PaymentId) -> Self {
+        Self {
+            id,
+            stand_in: None,
+            seqno: None,
+            time: None,
+        }
+    }
+}
+
+impl Release {
+    /// If that is how the hold that `payer` sent has ended.
+    pub(super) fn of(payer: &str, ending: PaymentResult) -> Option<Self> {
+        use PaymentStatus::{Expired, Released};
+        let time = (ending.time).filter(|_| matches!(ending.status, Released | Expired))?;
+        Some(Self {
+            payer: payer.into(),
+            hold: ending.id?,
+            time,
+            seqno: Some(ending.seqno),
+        })
+    }
+}
+
+impl Line {
+    /// `None` for one that a crash has cut short.
+    pub(super) fn read(line: &[u8]) -> Option<Self> {
+        serde_json::from_slice(line).ok()
+    }
+
+    pub(super) fn ids(&self) -> Vec<PaymentId> {
+        match self {
+            Self::Note(_, note) => vec![note.id],
+            Self::Restored(..) => Vec::new(),
+            Self::Group(_, members) => members.clone(),
+            Self::Release(_, release) => vec![release.hold],
+        }
+    }
+}
+
+/// A note begins with its id, which is found without reading the rest. No string can hold these bytes.
+pub(super) fn ids_in(line: &[u8]) -> Vec<PaymentId> {
+    const START: &[u8] = b"{\"id\":";
+    let Some(at) = line.windows(START.len()).position(|it| it == START) else {
+        return Line::read(line).map_or_else(Vec::new, |it| it.ids());
+    };
+    let mut rest = serde_json::Deserializer::from_slice(&line[at + START.len()..]);
+    Vec::from_iter(PaymentId::deserialize(&mut rest))
+}
+
+/// What some of the lines say.
 #[derive(Default)]
 pub(super) struct Noted {
     by_id: HashMap<PaymentId, Vec<(String, Note)>>,
+    /// The last of each bank's, for each payer.
     releases: HashMap<PaymentId, Vec<(String, Release)>>,
     restored: HashMap<String, u64>,
     /// For each bank, by member.
     groups: HashMap<String, HashMap<PaymentId, Arc<[PaymentId]>>>,
 }
 
+impl Extend<Line> for Noted {
+    fn extend<T: IntoIterator<Item = Line>>(&mut self, lines: T) {
+        lines.into_iter().for_each(|line| self.add(line));
+    }
+}
+
 impl Noted {
-    pub(super) fn read(path: &Path) -> io::Result<Self> {
-        Self::read_if(path, |_| true)
-    }
-
-    /// Only the notes of these ids, and of the others in their groups.
-    pub(super) fn read_about(path: &Path, mut ids: HashSet<PaymentId>) -> io::Result<Self> {
-        let noted = Self::read_if(path, |id| ids.contains(id))?;
-        let asked = ids.len();
-        ids.extend(noted.groups.values().flat_map(HashMap::keys));
-        match ids.len() > asked {
-            true => Self::read_if(path, |id| ids.contains(id)),
-            false => Ok(noted),
-        }
-    }
-
-    fn read_if(path: &Path, is_wanted: impl Fn(&PaymentId) -> bool) -> io::Result<Self> {
-        let open = |path: &Path| match File::open(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            file => file.map(Some),
-        };
-        // The newer is opened first, since it may be about to become the older.
-        let (newer, mut noted, mut bytes) = (open(path)?, Self::default(), Vec::new());
-        for file in [open(&older(path))?, newer].into_iter().flatten() {
-            let mut file = BufReader::with_capacity(1 << 16, file);
-            while file.read_until(b'\n', &mut bytes)? > 0 {
-                if noted_id(&bytes).is_none_or(|id| is_wanted(&id)) {
-                    match serde_json::from_slice(&bytes) {
-                        Ok(Line::Group(_, members)) if !members.iter().any(&is_wanted) => {}
-                        Ok(Line::Release(_, release)) if !is_wanted(&release.hold) => {}
-                        Ok(line) => noted.add(line),
-                        Err(_cut_short) => {}
-                    }
-                }
-                bytes.clear();
-            }
-        }
-        Ok(noted)
-    }
-
     pub(super) fn add(&mut self, line: Line) {
         match line {
             Line::Note(bank, note) => {
-                let of_id = self.by_id.entry(note.rejection.id).or_default();
+                let of_id = self.by_id.entry(note.id).or_default();
                 of_id.reserve_exact(1);
                 of_id.push((bank, note));
             }
@@ -106,19 +142,42 @@ impl Noted {
             Line::Restored(bank, decisions) => _ = self.restored.insert(bank, decisions),
             Line::Release(bank, release) => {
                 let of_id = self.releases.entry(release.hold).or_default();
+                of_id.retain(|(name, it)| (name, &it.payer) != (&bank, &release.payer));
                 of_id.reserve_exact(1);
                 of_id.push((bank, release));
             }
         }
     }
 
+    /// Says whether `line` is worth writing.
+    pub(super) fn add_if_news(&mut self, line: &Line) -> bool {
+        let is_news = match line {
+            Line::Note(bank, new) => {
+                self.find(bank, new.id)
+                    .is_none_or(|old| match (&old.stand_in, &new.stand_in) {
+                        (None, Some(_)) => true,
+                        (Some(_), None) => false,
+                        _ => new.seqno.is_some() && new.seqno != old.seqno && new.time >= old.time,
+                    })
+            }
+            Line::Group(bank, all) => all.iter().any(|id| self.group_of(bank, *id).is_none()),
+            Line::Restored(..) => true,
+            Line::Release(bank, new) => (self.releases(bank, new.hold))
+                .find(|old| old.payer == new.payer)
+                .is_none_or(|old| new.seqno != old.seqno && new.time >= old.time),
+        };
+        self.extend(is_news.then(|| line.clone()));
+        is_news
+    }
+
     pub(super) fn ids(&self) -> Vec<PaymentId> {
-        let only_released = self.releases.keys().filter(|id| !self.has(**id));
+        let only_released = (self.releases.keys()).filter(|id| !self.by_id.contains_key(id));
         self.by_id.keys().chain(only_released).copied().collect()
     }
 
-    pub(super) fn has_release(&self, id: PaymentId) -> bool {
-        self.releases.contains_key(&id)
+    /// Those of every group.
+    pub(super) fn members(&self) -> impl Iterator<Item = PaymentId> {
+        self.groups.values().flat_map(HashMap::keys).copied()
     }
 
     /// Those that `bank` was told of, whichever bank's holds had that id.
@@ -127,14 +186,10 @@ impl Noted {
         all.filter_map(move |(name, it)| (name == bank).then_some(it))
     }
 
-    pub(super) fn has(&self, id: PaymentId) -> bool {
-        self.by_id.contains_key(&id)
-    }
-
     /// The last with a stand-in, if any has one. A cancellation would bar the retry that was sent.
     pub(super) fn find(&self, bank: &str, id: PaymentId) -> Option<&Note> {
         let own = (self.by_id.get(&id)?.iter()).filter(|(name, _)| name == bank);
-        let (_, own) = own.max_by_key(|(_, it)| it.rejection.stand_in.is_some())?;
+        let (_, own) = own.max_by_key(|(_, it)| it.stand_in.is_some())?;
         Some(own)
     }
 
@@ -151,14 +206,7 @@ impl Noted {
     }
 }
 
-/// The id with which a note begins, found without reading the rest. No string can hold these bytes.
-fn noted_id(line: &[u8]) -> Option<PaymentId> {
-    const START: &[u8] = b"{\"id\":";
-    let at = line.windows(START.len()).position(|it| it == START)? + START.len();
-    PaymentId::deserialize(&mut serde_json::Deserializer::from_slice(&line[at..])).ok()
-}
-
-fn older(path: &Path) -> PathBuf {
+pub(super) fn older(path: &Path) -> PathBuf {
     path.with_added_extension("old")
 }
 
@@ -171,8 +219,7 @@ fn may_go(older: &Path) -> bool {
     }
 }
 
-/// Gives all that is left, if the oldest had to go.
-pub(super) fn append(path: &Path, lines: &[Line]) -> io::Result<Option<Noted>> {
+pub(super) fn append(path: &Path, lines: &[Line]) -> io::Result<()> {
     let mut bytes = Vec::new();
     for line in lines {
         // It comes first, so that a line which a crash has cut short spoils no other.
@@ -184,8 +231,7 @@ pub(super) fn append(path: &Path, lines: &[Line]) -> io::Result<Option<Noted>> {
     let is_locked = lock_within(&file, LOCK_TIMEOUT).is_ok();
     file.write_all(&bytes)?;
     let is_long = path.metadata().is_ok_and(|it| it.len() > LONGEST_FILE);
-    let is_full = is_locked && is_long && may_go(&older(path));
-    if is_full {
+    if is_locked && is_long && may_go(&older(path)) {
         fs::rename(path, older(path))?;
     }
     if is_locked {
@@ -193,6 +239,5 @@ pub(super) fn append(path: &Path, lines: &[Line]) -> io::Result<Option<Noted>> {
     }
     file.sync_data()?;
     // Whoever has made the file may have been paused before syncing its name.
-    File::open(path.with_file_name("."))?.sync_all()?;
-    is_full.then(|| Noted::read(path)).transpose()
+    File::open(path.with_file_name("."))?.sync_all()
 }

@@ -1,4 +1,4 @@
-//! Releases that a hold's decider has been told of.
+//! Releases and expiries that a hold's decider has been told of.
 //!
 //! A hold is refused, and its payer pays under another id. A recovery loses the release but keeps
 //! the hold. An acceptance that had come too late is delivered again, and this time it settles.
@@ -7,93 +7,78 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kedge_books::{Decision, Outcome, PaymentId};
-use kedge_trust::Time;
-use serde::{Deserialize, Serialize};
+use kedge_wire::PaymentResult;
 
-use super::file::Line;
-use super::{IN_FLIGHT, RESTORED_AT_ONCE, Rejections};
-use crate::Error;
-use crate::wire::{PaymentResult, PaymentStatus};
+use super::file::Release;
+use super::restoring::{IN_FLIGHT, RESTORED_AT_ONCE};
+use super::{after_sending, before_sending};
+use crate::{Client, Error};
 
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Release {
-    pub(super) payer: String,
-    pub(super) hold: PaymentId,
-    /// A later hold is another one, made once the id was forgotten or lost.
-    pub(super) time: Time,
-}
-
-impl Release {
-    /// If that is how the hold that `payer` sent has ended.
-    pub fn of(payer: &str, ending: PaymentResult) -> Option<Self> {
-        let time = (ending.time).filter(|_| ending.status == PaymentStatus::Released)?;
-        let (payer, hold) = (payer.into(), ending.id?);
-        Some(Self { payer, hold, time })
-    }
-}
-
-impl Rejections {
-    /// Confirms or refuses holds, such that one which it has given as released never settles.
-    pub async fn decide(
+impl Client {
+    /// Confirms or refuses holds, such that one which was given as released or expired never settles.
+    pub(crate) async fn decide_keeping_releases(
         &self,
         decisions: &[Decision],
         is_atomic: bool,
     ) -> Result<Vec<PaymentResult>, Error> {
-        let confirmed = decisions.iter().filter(|it| it.confirm);
-        self.release_again(confirmed.map(|it| it.id).collect())
-            .await?;
-        let results = self.client.send_decisions(decisions, is_atomic).await?;
+        let confirmed = decisions.iter().filter(|it| it.confirm).map(|it| it.id);
+        (Box::pin(self.release_again(confirmed)).await).map_err(before_sending)?;
+        self.decide_and_note(decisions, is_atomic).await
+    }
+
+    async fn decide_and_note(
+        &self,
+        decisions: &[Decision],
+        is_atomic: bool,
+    ) -> Result<Vec<PaymentResult>, Error> {
+        let results = self.send_decisions(decisions, is_atomic).await?;
         let endings = decisions.iter().zip(&results);
         let released = endings.filter_map(|(it, ending)| Release::of(&it.bank, *ending));
-        (self.note_releases(released.collect()).await).map_err(Error::in_doubt)?;
+        let noted = self.note(Vec::new(), Vec::new(), released.collect());
+        Box::pin(noted).await.map_err(after_sending)?;
         Ok(results)
     }
 
-    /// Returns once these, which the bank is about to act on, are on disk.
-    pub async fn note_releases(&self, mut new: Vec<Release>) -> Result<(), Error> {
-        if new.is_empty() {
-            return Ok(());
-        }
-        let bank = self.bank().await?;
-        new.retain(|new| {
-            let noted = self.noted.lock();
-            let mut known = noted.releases(bank, new.hold);
-            !known.any(|it| it.payer == new.payer && it.time >= new.time)
-        });
-        let lines = new.into_iter().map(|it| Line::Release(bank.into(), it));
-        self.append(lines.collect()).await
-    }
-
     /// Refuses each hold with one of these ids whose release was noted, and that is open again.
-    pub(super) async fn release_again(&self, mut ids: Vec<PaymentId>) -> Result<(), Error> {
-        ids.retain(|id| self.noted.lock().has_release(*id));
-        for ids in ids.chunks(RESTORED_AT_ONCE) {
+    pub(super) async fn release_again(
+        &self,
+        ids: impl Iterator<Item = PaymentId>,
+    ) -> Result<(), Error> {
+        for ids in self.noted_among(ids).await?.chunks(RESTORED_AT_ONCE) {
             let Some(bank) = self.bank_if_any().await? else {
                 break;
             };
-            let own =
-                |id: &PaymentId| Vec::from_iter(self.noted.lock().releases(bank, *id).cloned());
-            let checks = Vec::from_iter(ids.iter().flat_map(own).map(|it| self.if_lost(it)));
+            let noted = self.notes_about(ids).await?;
+            let client = self.clone().trusting_no_mirror();
+            let own = ids.iter().flat_map(|id| noted.releases(bank, *id));
+            let checks = Vec::from_iter(own.map(|it| client.if_lost(it)));
             let lost = stream::iter(checks).buffer_unordered(IN_FLIGHT);
             let refusals: Vec<_> = lost.try_collect().await?;
             let refusals = Vec::from_iter(refusals.into_iter().flatten());
             for refusals in refusals.chunks(RESTORED_AT_ONCE) {
-                self.client.decide(refusals).await?;
+                client.decide_and_note(refusals, false).await?;
             }
         }
         Ok(())
     }
 
-    /// The decision that makes `release` again, if the ledger has its hold without it.
-    async fn if_lost(&self, release: Release) -> Result<Option<Decision>, Error> {
-        let found = self.client.payment_of(&release.payer, release.hold).await?;
-        let is_open = found.is_some_and(|it| {
-            it.time <= Some(release.time)
-                && it.payment().is_some_and(|it| it.outcome == Outcome::Held)
-        });
-        Ok(is_open.then_some(Decision {
-            bank: release.payer,
-            id: release.hold,
+    /// The decision that makes `release` again, if the ledger has an open hold in its place.
+    ///
+    /// A loss takes a hold with its release, and the payer, who had not heard, sends it again. So a later
+    /// hold is another one only if the release is still in the ledger, and its id was merely forgotten.
+    async fn if_lost(&self, release: &Release) -> Result<Option<Decision>, Error> {
+        let (payer, id) = (&release.payer, release.hold);
+        let found = self.payment_of(payer, id).await?;
+        if found.is_none_or(|it| it.payment().is_none_or(|it| it.outcome != Outcome::Held)) {
+            return Ok(None);
+        }
+        let is_kept = match release.seqno {
+            Some(_) => self.has_failure_at(release.seqno, payer, id).await,
+            None => self.route.transport.trust.decisions() == 0,
+        };
+        Ok((!is_kept).then(|| Decision {
+            bank: payer.clone(),
+            id,
             confirm: false,
             was_settled: false,
         }))

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use kedge_client::wire::{MAX_ITEMS, PaymentResult, PaymentStatus, Results};
-use kedge_client::{Decision, PaymentId, Rejections};
+use kedge_client::{Decision, PaymentId};
 use kedge_trust::Code;
 use serde::Serialize;
 
@@ -88,8 +88,11 @@ impl Decide {
             count <= MAX_ITEMS,
             "one run decides at most {MAX_ITEMS} holds, and this has {count}; split it"
         );
-        let rejections = Rejections::open(&self.connection.client()?)?;
-        let results = rejections.decide(&decisions, self.atomic).await?;
+        let client = self.connection.client()?;
+        let results = match self.atomic {
+            true => client.decide_atomically(&decisions).await?,
+            false => client.decide(&decisions).await?,
+        };
         let results = Vec::from_iter(decisions.iter().zip(results).map(|(it, result)| Decided {
             bank: &it.bank,
             confirm: it.confirm,

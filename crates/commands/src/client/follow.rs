@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use kedge_client::wire::checkpoint_from_header;
-use kedge_client::{Client, Current, Error, Halt, Halted, OwnStack, Rejections, Supplied};
+use kedge_client::{Client, Current, Error, Halt, Halted, OwnStack, Supplied};
 use kedge_trust::{Checkpoint, Code, Fingerprint};
 use kedge_wire::files::{self, Readers};
 use serde_json::json;
@@ -189,7 +189,8 @@ async fn accept(client: &Client, identity: Fingerprint, out: Output) -> Result<b
 }
 
 async fn restore_rejections(client: &Client) -> anyhow::Result<()> {
-    let others = (Rejections::open(client)?.restore_all().await).context(UNRESTORED)?;
+    let others = client.restore_all_rejections().await;
+    let others = others.map_err(Error::in_doubt).context(UNRESTORED)?;
     if others.is_empty() {
         return Ok(());
     }

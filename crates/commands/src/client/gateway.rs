@@ -46,7 +46,7 @@ impl Gateway {
         );
         let agents = self.agents.as_deref().map(messages::agents).transpose()?;
         let client = Client::new(self.connection.settings()?)?;
-        let gateway = kedge_gateway::Gateway::new(client, agents)?;
+        let gateway = kedge_gateway::Gateway::new(client, agents);
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         let interruption = crate::interruption()?;

@@ -8,7 +8,7 @@
 
 use kedge_books::{Fate, Reason, RecordedPayment};
 use kedge_client::wire::{MAX_ITEMS, PaymentResult};
-use kedge_client::{Error, PaymentId, Rejection};
+use kedge_client::{Error, PaymentId};
 use kedge_gateway::Bars;
 use kedge_iso20022::read_single;
 use kedge_trust::Hash;
@@ -26,13 +26,13 @@ impl Job {
             for at in self.unused(part).await? {
                 let row = &self.rows[at];
                 for bar in row.bars(self.is_message) {
-                    if !self.rejections.has_outlived(bar, row.asked.id()).await? {
+                    if !self.client.has_outlived(bar, row.asked.id()).await? {
                         bars.push((at, bar));
                     }
                 }
             }
             let (rows, bars): (Vec<_>, Vec<_>) = bars.into_iter().unzip();
-            self.rejections.restore(bars.clone()).await?;
+            self.client.restore_rejections(&bars).await?;
             let found = rows.into_iter().zip(self.client.payments(&bars).await?);
             for (at, _) in found.filter(|(_, bar)| bar.is_some()) {
                 self.rows[at].refuse(Reason::IdConflict);
@@ -55,7 +55,7 @@ impl Job {
 
     /// What keeps `row` out, now that `first` has its id. Nothing does if they are one payment, since
     /// a lost one may be sent again with another deadline, hold or group.
-    pub(super) fn bar(&self, row: &Row, first: &RecordedPayment) -> Option<Rejection> {
+    pub(super) fn bar(&self, row: &Row, first: &RecordedPayment) -> Option<PaymentId> {
         let (payment, id) = (row.payment.unpack(), row.given_id()?);
         let id = match self.is_message {
             true => Bars::against(&read_single(&payment.attachment.as_ref()?.0)?, Some(first))?,
@@ -63,7 +63,7 @@ impl Job {
                 .filter(|own| *own != ids::values(&first.payment()))
                 .map(|own| bar_of(id, own))?,
         };
-        Some(Rejection { id, stand_in: None })
+        Some(id)
     }
 
     /// Those of `rows` with a given id that the ledger lacks.
@@ -78,7 +78,7 @@ impl Job {
 }
 
 impl Row {
-    pub(super) fn bars(&self, is_message: bool) -> Vec<PaymentId> {
+    fn bars(&self, is_message: bool) -> Vec<PaymentId> {
         let payment = self.payment.unpack();
         match self.given_id() {
             None => Vec::new(),

@@ -13,15 +13,14 @@ mod sent;
 mod terms;
 pub(super) mod tries;
 
-use std::iter::successors;
 use std::path::PathBuf;
 
 use kedge_client::wire::{PaymentResult, PaymentStatus};
-use kedge_client::{Payment, Rejection, new_id};
+use kedge_client::{Payment, StandIn, new_id};
 
 use self::packed::Packed;
 use self::report::Rejects;
-use self::send::{Job, Stop};
+use self::send::Job;
 use self::sent::Sent;
 use self::terms::Terms;
 pub(super) use self::terms::hold_millis;
@@ -152,22 +151,13 @@ impl Row {
     }
 
     fn as_sent(&self) -> Payment {
-        let passed = self.needs_stand_in().then(Rejection::long_ago);
+        let passed = self.needs_stand_in().then(StandIn::not_after);
         let payment = self.payment.unpack();
         Payment {
             id: Some(self.tried.id()),
             not_after: passed.or(payment.not_after),
             ..payment
         }
-    }
-
-    /// Those of the tries before the one to send, which must hold for that to keep its id.
-    fn earlier_rejections(&self) -> impl Iterator<Item = Rejection> {
-        successors(self.tried.previous(), |it| it.previous()).map(|it| self.rejection_of(it))
-    }
-
-    fn rejection_of(&self, tried: Try) -> Rejection {
-        Rejection::retriable(tried.id(), self.payment.unpack())
     }
 
     fn is(&self, status: PaymentStatus) -> bool {
@@ -216,7 +206,6 @@ impl Pay {
         }
         let client = self.connection.client()?.trusting_no_mirror();
         let mut job = Job {
-            rejections: send::rejections_for(&client, &rows, self.agents.is_some())?,
             client,
             rows,
             is_atomic: self.atomic,
@@ -231,10 +220,6 @@ impl Pay {
         }
         let paid = job.pay(!batch.is_empty(), self.resume).await;
         job.drop_unfollowed();
-        let paid = match (paid, job.note_failures().await) {
-            (Err(Stop::Failed(error)), _) | (_, Err(error)) => Err(Stop::Failed(error)),
-            (paid, Ok(())) => paid,
-        };
         let rejects = match (&self.rejected, &self.agents) {
             (Some(path), _) => Rejects::SavedIn(path),
             (None, Some(_)) => Rejects::InMessage,

@@ -211,8 +211,8 @@ fn explain(stop: Stop, job: &Job, fields: &mut Value) -> Refusal {
         Stop::Overtaken => format!(
             "{some} were not sent, because an earlier try of each is held, or has settled with other \
              values. That try is listed in the row's place. If it is held, run this again once it has \
-             ended. If it has settled, see what it paid with `kedge payment ID`, and put any \
-             difference right with a new payment or a return"
+             ended, and after a loss ask its decider to refuse it. If it has settled, see what it paid \
+             with `kedge payment ID`, and put any difference right with a new payment or a return"
         ),
         Stop::Divided => "only the listed payments were sent before, so these cannot all go \
              together, and nothing was paid now. Take out those that are settled or held. If any \

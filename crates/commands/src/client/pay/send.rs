@@ -1,13 +1,12 @@
 //! Looks for the rows in the ledger, sends those that are due, and follows rejected ones' retries.
 
 use std::collections::HashMap;
-use std::iter::successors;
 
 use kedge_books::Reason;
 use kedge_client::wire::{
     MAX_BODY_BYTES, MAX_ITEMS, PaymentResult, PaymentStatus, PaymentsRequest, Unread,
 };
-use kedge_client::{Client, Error, Payment, PaymentId, Rejections, Transaction};
+use kedge_client::{Client, Error, Payment, PaymentId, StandIn, Transaction};
 use serde_json::json;
 
 use super::sent::{self, Sent};
@@ -20,7 +19,6 @@ const ENVELOPE_BYTES: usize = 1024;
 
 pub struct Job {
     pub client: Client,
-    pub rejections: Rejections,
     pub rows: Vec<Row>,
     pub is_atomic: bool,
     /// Whether the rows are the transfers of an ISO 20022 message.
@@ -64,19 +62,6 @@ impl From<Error> for Stop {
     }
 }
 
-/// The folder's notes, as far as a job with these rows may need them.
-pub fn rejections_for(
-    client: &Client,
-    rows: &[Row],
-    is_message: bool,
-) -> Result<Rejections, Error> {
-    if rows.len() > MAX_ITEMS {
-        return Rejections::open(client);
-    }
-    let ids = (rows.iter()).flat_map(|row| row.ids_so_far().chain(row.bars(is_message)));
-    Rejections::open_about(client, ids.collect())
-}
-
 impl Job {
     pub async fn pay(&mut self, is_batch: bool, resumes: bool) -> Result<(), Stop> {
         for row in &mut self.rows {
@@ -84,11 +69,11 @@ impl Job {
         }
         // A service that is away, or knows no ids, fails this before any payment is in doubt.
         self.client.payment(self.rows[0].asked.id()).await?;
-        // Failures are noted under the bank's name, and by then the service may be gone.
-        self.rejections.bank_if_any().await?;
         for part in self.rows.chunks(MAX_ITEMS) {
             let asked = part.iter().flat_map(Row::ids_so_far);
-            self.rejections.restore(asked.collect()).await?;
+            self.client
+                .restore_rejections(&Vec::from_iter(asked))
+                .await?;
         }
         (self.look_up(|row| row.source == IdSource::Derived || row.asked.previous().is_some()))
             .await?;
@@ -129,37 +114,6 @@ impl Job {
         }
     }
 
-    /// Keeps the rows that are about to be reported as failed from ever settling. If it cannot,
-    /// they lose their results, and so are reported as unknown.
-    ///
-    /// A row is rejected, and paid under a new id. A loss takes both, and both files are paid again.
-    pub async fn note_failures(&mut self) -> Result<(), Error> {
-        let failure = |row: &Row| {
-            row.result
-                .filter(|it| it.id.is_some() && tries::has_failed(*it))
-        };
-        let mut noted = Ok(());
-        let is_rejected = |row: &Row| failure(row).is_some() && row.is(PaymentStatus::Rejected);
-        if self.is_atomic && self.rows.iter().all(is_rejected) {
-            let members = self.rows.iter().map(|row| row.tried.id()).collect();
-            noted = self.rejections.note_group(members).await;
-        }
-        for part in self.rows.chunks_mut(MAX_ITEMS) {
-            if noted.is_ok() {
-                let placed =
-                    |row: &Row| Some((Some(failure(row)?.seqno), row.rejection_of(row.tried)));
-                let failed = part.iter().filter_map(placed).collect();
-                noted = self.rejections.note_at(failed).await;
-            }
-            if noted.is_err() {
-                for row in part.iter_mut().filter(|row| failure(row).is_some()) {
-                    row.result = None;
-                }
-            }
-        }
-        noted.map_err(Error::in_doubt)
-    }
-
     /// The rows that have no result.
     pub(super) fn due(&self) -> Vec<usize> {
         Vec::from_iter((0..self.rows.len()).filter(|&at| self.rows[at].result.is_none()))
@@ -195,10 +149,11 @@ impl Job {
                 equals::mark_first_batch(&mut request);
             }
             if !are_stand_ins {
+                // They must hold for these rows to keep their ids, and to look them up notes them.
                 let earlier = part
                     .iter()
-                    .flat_map(|&at| self.rows[at].earlier_rejections());
-                self.rejections.note(earlier.collect()).await?;
+                    .flat_map(|&at| self.rows[at].tried.earlier_ids());
+                self.client.payments(&Vec::from_iter(earlier)).await?;
             }
             let (results, lost_after) = self.client.pay_telling_doubt(&request).await?;
             let senders = match self.rows[0].source {
@@ -247,7 +202,7 @@ impl Job {
                 (found.as_ref()).filter(|it| !row.needs_stand_in() && !row.is_stood_for(it));
             bars.extend(first.and_then(|it| Some((Some(it.seqno), self.bar(row, it.payment()?)?))));
         }
-        self.rejections.note_at(bars).await?;
+        self.client.note_bars(bars).await?;
         for ((at, refusal), found) in refused.into_iter().zip(found) {
             let row = &mut self.rows[at];
             // An earlier release, or another file of agents, may have given a message other terms.
@@ -301,7 +256,7 @@ impl Job {
 impl Row {
     /// Those of the try that is asked for, and of each before it.
     fn ids_so_far(&self) -> impl Iterator<Item = PaymentId> {
-        successors(Some(self.asked), |it| it.previous()).map(Try::id)
+        self.asked.earlier_ids().chain([self.asked.id()])
     }
 
     /// Whether `found`, which has its id, is a stand-in for it, so that it has been rejected.
@@ -309,7 +264,7 @@ impl Row {
     /// An invoice's number is used twice. Taken for the stand-in's payment, the second would be told
     /// that its retry has settled.
     fn is_stood_for(&self, found: &Transaction) -> bool {
-        tries::is_stand_in(found) && (self.needs_stand_in() || self.has_values_of(found))
+        StandIn::is(found) && (self.needs_stand_in() || self.has_values_of(found))
     }
 
     fn has_values_of(&self, found: &Transaction) -> bool {

@@ -15,7 +15,7 @@ use std::str::FromStr;
 
 use kedge_books::Invalid;
 use kedge_client::wire::{PaymentResult, PaymentStatus};
-use kedge_client::{Client, Error, PaymentId, Rejection, Transaction};
+use kedge_client::{Client, Error, PaymentId, Transaction};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::ids::hashed;
@@ -54,6 +54,11 @@ impl Try {
         Self { number, ..self }
     }
 
+    /// Those of the tries before it.
+    pub fn earlier_ids(self) -> impl Iterator<Item = PaymentId> {
+        successors(self.previous(), |it| it.previous()).map(Self::id)
+    }
+
     pub fn previous(self) -> Option<Self> {
         let number = self.number.checked_sub(1)?;
         Some(Self { number, ..self })
@@ -72,10 +77,6 @@ impl Try {
 pub fn has_failed(result: PaymentResult) -> bool {
     use PaymentStatus::{Expired, Rejected, Released};
     matches!(result.status, Rejected | Released | Expired)
-}
-
-pub fn is_stand_in(transaction: &Transaction) -> bool {
-    (transaction.payment()).is_some_and(|it| it.not_after == Some(Rejection::long_ago()))
 }
 
 /// [`last`] for one payment, even if the service has forgotten the ids of its first tries.
