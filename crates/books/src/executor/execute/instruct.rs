@@ -29,8 +29,10 @@ pub(in crate::executor) fn redo(
     };
     let reply = draft.instruct(it, place);
     let made = draft.leaves.finish();
+    // An intruder puts a payment among these, and the true ones inside his last leaf. Only here are they read.
+    let recorded = block.records().skip((first.0 - block.first.0) as usize);
     match reply {
-        _ if made.last() == block.last() && block.records.ends_with(&made.records) => Ok(()),
+        _ if recorded.eq(made.records()) => Ok(()),
         Reply::OrderRefused(fault, _) => Err(fault.to_string()),
         Reply::Changes(Err(why)) => Err(why),
         _ => Err("the order's request gives other leaves".into()),
