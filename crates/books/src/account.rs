@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::limits::{self, Invalid};
+use crate::record::AccountRecord;
 
 /// The terms with which an account is opened. Only its limit can change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -19,10 +20,7 @@ pub struct NewAccount {
 
 impl NewAccount {
     pub fn check(&self) -> Result<(), Invalid> {
-        limits::check_name("id", &self.id)?;
-        limits::check_name("bank", &self.bank)?;
-        limits::check_currency(&self.currency)?;
-        limits::check_amount("credit_limit", self.credit_limit, 0)
+        AccountRecord::of(self).check()
     }
 }
 

@@ -22,7 +22,7 @@ pub use self::payments::{BankId, IdRunRoot};
 pub(crate) use self::payments::{EmptyRequestRecord, PaymentRecord};
 use crate::account::{AccountChange, NewAccount};
 use crate::directory::{Change, Signers};
-use crate::limits::MAX_AMOUNT;
+use crate::limits::{self, Invalid, MAX_AMOUNT};
 use crate::state::limits::Limit;
 use crate::wire::{self, Malformed, Put, Reader};
 
@@ -88,10 +88,14 @@ impl<'a> AccountRecord<'a> {
             currency: wire::text(reader.short()?)?,
             credit_limit: reader.u64()?,
         };
-        if record.credit_limit > MAX_AMOUNT {
-            return Err(Malformed("a credit limit is out of range"));
-        }
-        Ok(record)
+        (record.check().map(|()| record)).map_err(|_| Malformed("an account is outside the limits"))
+    }
+
+    pub fn check(&self) -> Result<(), Invalid> {
+        limits::check_name("id", self.id)?;
+        limits::check_name("bank", self.bank)?;
+        limits::check_currency(self.currency)?;
+        limits::check_amount("credit_limit", self.credit_limit, 0)
     }
 
     pub fn put(&self, out: &mut Vec<u8>) {

@@ -308,8 +308,6 @@ impl Executor {
             .map_err(|_| diverges("the block's header is unreadable"))?;
         let time = block.stamp.map(|it| it.time).unwrap_or_default();
         let demands = Demands::of(&self.books.state, header.ledger, time);
-        let at_once = at_once
-            || (demands.is_some() && signatures == Signatures::Checked && block.is_laborious());
         let check = || {
             demands
                 .as_ref()
@@ -322,12 +320,16 @@ impl Executor {
             epoch: header.epoch,
             key: None,
         };
-        let mut settle = || replay::replay(&mut self.books, (block, Some(place)), &mut effects);
-        let (settled, (hashed, ordered)) = match at_once {
-            true => rayon::join(settle, || rayon::join(hash, check)),
-            false => (settle(), (hash(), check())),
+        // No leaf is executed unless its author has signed it. Otherwise any fault in executing
+        // would be an intruder's to use, on every keeper at once.
+        let mut settle = || {
+            check().map_err(|(seqno, why)| Divergence::at(seqno, why))?;
+            replay::replay(&mut self.books, (block, Some(place)), &mut effects)
         };
-        let settled = (ordered.map_err(|(seqno, why)| Divergence::at(seqno, why))).and(settled);
+        let (settled, hashed) = match at_once {
+            true => rayon::join(settle, hash),
+            false => (settle(), hash()),
+        };
         hashed.grow(&mut effects.frontier);
         let HashedBlock {
             leaf_hashes, tiles, ..
