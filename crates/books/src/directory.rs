@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::change::Change;
-use self::change::MAX_CHANGE_BYTES;
 use self::controls::Controls;
 use self::day::Schedule;
 pub use self::signing::{Signers, Signing};
@@ -331,6 +330,7 @@ impl Directory {
 
     /// Makes one change, and says whether it made a difference. An error changes nothing.
     pub fn apply(&mut self, change: &Change) -> Result<bool, String> {
+        change.check_length()?;
         match change {
             Change::AddBank { name, key } => self.add_bank(name, key),
             Change::RevokeKey { key } => self.revoke(key),
@@ -339,11 +339,6 @@ impl Directory {
             Change::AcknowledgeLoss { bank, epoch } => {
                 self.known_bank(bank)?;
                 Ok(self.additions.acknowledged.insert((bank.clone(), *epoch)))
-            }
-            _ if (change.is_lineage() || matches!(change, Change::Approved(_)))
-                && !change.fits() =>
-            {
-                Err(format!("a change takes at most {MAX_CHANGE_BYTES} bytes"))
             }
             Change::OperatorsNeeded(needed)
                 if !(1..=self.operators().len()).contains(&(*needed as usize)) =>

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use kedge_trust::{
     Approval, ApprovedPlan, BanksFollow, Epoch, Fingerprint, Format, KeeperList, KeeperSuccession,
-    Opened, Roster, Signed, Succession, Time,
+    Opened, Roster, Signed, Succession, Time, leaf,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -16,7 +16,9 @@ use crate::intent::Intent;
 use crate::wire;
 
 /// A leaf's length must fit in two bytes.
-pub(super) const MAX_CHANGE_BYTES: usize = 60_000;
+const MAX_CHANGE_BYTES: usize = 60_000;
+/// All that a leaf holds beside its header and the key that asked. Removals this long were recorded.
+const LEAF_ROOM: usize = u16::MAX as usize - leaf::HEADER_LEN - 1 - size_of::<Fingerprint>();
 
 /// One change to the directory. Each says what should hold afterwards, so making it twice is
 /// harmless. The order of the variants is part of the ledger's format.
@@ -233,6 +235,15 @@ impl Change {
     /// Whether a leaf has room for it.
     pub fn fits(&self) -> bool {
         wire::pack(self).len() <= MAX_CHANGE_BYTES
+    }
+
+    pub(super) fn check_length(&self) -> Result<(), String> {
+        let most = match self.is_lineage() || matches!(self, Self::Approved(_)) {
+            true => MAX_CHANGE_BYTES,
+            false => LEAF_ROOM,
+        };
+        ((wire::pack(self).len() <= most).then_some(()))
+            .ok_or_else(|| format!("a change takes at most {most} bytes"))
     }
 
     /// The first format that can record it.
