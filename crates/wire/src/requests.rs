@@ -69,7 +69,7 @@ pub struct DecisionsRequest<'a> {
     #[serde(deserialize_with = "items")]
     #[schema(value_type = Vec<Decision>, min_items = 1, max_items = 8192)]
     pub decisions: Cow<'a, [Decision]>,
-    /// Unless every hold can end as asked, the open ones stay open, and get `group_failed`.
+    /// Unless every hold is open and can end as asked, the open ones stay open, and get `group_failed`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub atomic: bool,
 }

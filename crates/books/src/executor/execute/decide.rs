@@ -25,18 +25,6 @@ enum Found {
     Answered(Fate),
 }
 
-impl Found {
-    /// Whether the money will have moved exactly if the decision asks for that.
-    fn satisfies(&self, decision: &Decision) -> bool {
-        let outcome = match self {
-            Self::Open(_, outcome) => Some(*outcome),
-            Self::Answered(Fate::Repeated(ending)) => ending.outcome,
-            Self::Answered(_) => None,
-        };
-        outcome.is_some_and(|outcome| (outcome == Outcome::Settled) == decision.confirm)
-    }
-}
-
 impl Draft<'_> {
     /// Ends the holds whose time is up, as far as one request may.
     pub(super) fn expire(&mut self) -> Reply {
@@ -79,10 +67,7 @@ impl Draft<'_> {
             draft.find(request.keys[index], claims, by, decision)
         };
         // An atomic order stands whole or not at all: no keeper could tell that an omitted hold has ended.
-        let will_do = |found: Found, decision: &Decision| {
-            found.satisfies(decision)
-                && (request.order.is_none() || matches!(found, Found::Open(..)))
-        };
+        let will_do = |found: Found, decision: &Decision| matches!(found, Found::Open(_, outcome) if (outcome == Outcome::Settled) == decision.confirm);
         let has_failed =
             request.is_atomic && !items().all(|item| will_do(find(self, item), item.1));
         let fates = items().map(|item| match find(self, item) {

@@ -207,10 +207,8 @@ impl Model {
     pub fn decide(&mut self, bank: &str, decisions: &[Decision], atomic: bool) -> Vec<Told> {
         let mut told = Vec::from_iter(decisions.iter().map(|it| self.decide_one(bank, it)));
         let is_met = |(told, decision): (&Told, &Decision)| match told {
-            Told::New(status, _) | Told::Again(status, _) => {
-                (*status == Settled) == decision.confirm
-            }
-            Told::Refused(_) => false,
+            Told::New(status, _) => (*status == Settled) == decision.confirm,
+            Told::Again(..) | Told::Refused(_) => false,
         };
         if atomic && !told.iter().zip(decisions).all(is_met) {
             for (told, decision) in told.iter_mut().zip(decisions) {
