@@ -24,7 +24,7 @@ pub struct Window {
     bytes: usize,
     /// Of the segment in which the log ends.
     fill: Fill,
-    /// Every membership since `base`, oldest first.
+    /// The one with which the sealed segments end, and all since.
     memberships: Vec<(EntryId, Membership)>,
     /// The first entry of each term since `base`.
     terms: Vec<EntryId>,
@@ -267,6 +267,7 @@ impl Window {
         }
         self.fill = Fill::default();
         let open = self.entries.iter().rev().take_while(|it| !it.closes());
+        let open = self.entries.range(self.entries.len() - open.count()..);
         open.for_each(|entry| self.fill.add(entry));
         self.terms.retain(|first| Some(first.index) <= last);
         self.memberships.retain(|(id, _)| Some(id.index) <= last);
@@ -276,6 +277,8 @@ impl Window {
     pub(crate) fn seal(&mut self, last: EntryId, seqno: Seqno, segment: OwnSegment) {
         self.sealed.push((last.index, segment));
         self.sealed_end = Some((last, seqno));
+        let sealed = (self.memberships).partition_point(|(id, _)| id.index <= last.index);
+        self.memberships.drain(..sealed.saturating_sub(1));
     }
 }
 

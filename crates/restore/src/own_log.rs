@@ -7,9 +7,7 @@ use std::collections::BTreeMap;
 use std::iter::successors;
 
 use kedge_reader::{Reader, place};
-use kedge_store::{
-    Entry, FileSource, Head, HighWaterMark, OpenSegment, Payload, SegmentName, Tail,
-};
+use kedge_store::{Entry, FileSource, Head, HighWaterMark, OpenSegment, SegmentName, Tail};
 use kedge_trust::{Anchor, Code, Epoch, Fingerprint, Seqno};
 
 use crate::branches::{Abandoned, Trunk};
@@ -53,28 +51,18 @@ fn read(source: &dyn FileSource, anchor: &Anchor) -> Result<(Result<Mark, Error>
     let failed = |error| Error::reading(source, Seqno(0), error);
     let mark = HighWaterMark::read(source).map_err(failed);
     match Tail::read(source, &anchor.fingerprint()).map_err(failed)? {
-        Some(tail) => check_memberships(source, &tail).map(|()| (mark, tail)),
+        Some(tail) => check_entries(source, &tail).map(|()| (mark, tail)),
         None => Err(without_a_log(source, anchor, None)?.0),
     }
 }
 
-/// Nothing signs a membership, and no node could run with one that is not sound.
-fn check_memberships(source: &dyn FileSource, tail: &Tail) -> Result<(), Error> {
-    tail.segments
-        .iter()
-        .try_for_each(|OpenSegment { head, entries }| {
-            let is_sound = |entry: &Entry| match &entry.payload {
-                Payload::Members(members) => members.decode().is_sound(),
-                Payload::Blank | Payload::Block(_) => true,
-            };
-            let (file, problem) = (
-                place(source, head.open_name()),
-                "its voters are not among its replicas",
-            );
-            (head.membership.iter().all(|(_, it)| it.is_sound()) && entries.iter().all(is_sound))
-                .then_some(())
-                .ok_or_else(|| Error::damaged(file, head.first(), problem))
-        })
+fn check_entries(source: &dyn FileSource, tail: &Tail) -> Result<(), Error> {
+    let check = |OpenSegment { head, entries }: &OpenSegment| {
+        (head.membership.iter().try_for_each(|(_, it)| it.check()))
+            .and_then(|()| entries.iter().try_for_each(Entry::check_alone))
+            .map_err(|why| Error::damaged(place(source, head.open_name()), head.first(), why))
+    };
+    tail.segments.iter().try_for_each(check)
 }
 
 /// Refuses a log that is damaged, or that ends before the directory's note says that it does.

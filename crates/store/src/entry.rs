@@ -95,10 +95,11 @@ impl Membership {
         }
     }
 
-    /// Whether a group could run with it: no set of voters is empty, and each voter is a member.
-    pub fn is_sound(&self) -> bool {
+    /// Nothing signs it, and no group could run with an empty set of voters, or one that is no member.
+    pub fn check(&self) -> Result<(), &'static str> {
         let is_member = |id| self.members.contains_key(id);
-        (self.voters.iter()).all(|set| !set.is_empty() && set.iter().all(is_member))
+        let is_sound = (self.voters.iter()).all(|set| !set.is_empty() && set.iter().all(is_member));
+        (is_sound.then_some(())).ok_or("its voters are not among its replicas")
     }
 }
 
@@ -177,6 +178,14 @@ impl Entry {
     /// Whether this is the last entry of its segment.
     pub fn closes(&self) -> bool {
         self.block().is_some_and(|block| block.closes.is_some())
+    }
+
+    /// What any entry of an open log must be, whether it is read from a disk or has yet to be written.
+    pub fn check_alone(&self) -> Result<(), &'static str> {
+        match &self.payload {
+            Payload::Members(members) => members.decode().check(),
+            Payload::Blank | Payload::Block(_) => Ok(()),
+        }
     }
 
     /// Holds the entry against the verified `header` of its block, whose leaves have led to `tree`.

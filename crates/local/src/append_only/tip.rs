@@ -115,11 +115,8 @@ impl Tip {
                 return Err(foreign());
             }
             last = entry.id;
-            // He raises `snapshot_every`, which needs no approval, and fills every keeper's memory.
-            self.fill.add(entry);
-            if self.fill.is_overfull() {
-                return Err(unsound("its segment should have been closed"));
-            }
+            self.fill.admit(entry).map_err(unsound)?;
+            entry.check_alone().map_err(unsound)?;
             let Some(block) = entry.block() else { continue };
             let header = BlockHeader::verify(&block.signature, &signer.0)?;
             let hashes = grow(&mut self.tree, block).ok_or_else(foreign)?;

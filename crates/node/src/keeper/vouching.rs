@@ -58,7 +58,7 @@ impl Keeper {
             Finding::Evidence(said) => held.own_evidence(said.seqno) == Some(*said),
             Finding::IdRuns(said) => {
                 let own = ledger.ids.roots();
-                said.iter().all(|it| own.contains(it))
+                (1..=own.len()).contains(&said.len()) && said.iter().all(|it| own.contains(it))
             }
         };
         (is_own || !KeepersSignOnlyTheirOwnDigests.is_kept())

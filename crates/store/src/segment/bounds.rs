@@ -7,9 +7,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use kedge_trust::leaf;
 
 use crate::{
-    entry::Entry,
+    entry::{Entry, Payload},
     error::{Error, InFile, Result},
     frame::FrameError,
     source::FileSource,
@@ -32,6 +33,15 @@ const WRITTEN_OTHERWISE: u64 = 32 << 20;
 const MOST_WRITTEN: u64 = 512 << 20;
 /// A transaction may bring two entries: its block, and the empty one that signs its commit.
 const MOST_OTHER_ENTRIES: u64 = 1 << 16;
+
+/// Each leaf of evidence takes up to 2 KiB of the summary, whose reader takes 16 MiB.
+const MOST_EVIDENCE: u64 = 1 << 10;
+/// A keeper's log moves in steps, each up to a block with transactions, and one message must hold a
+/// step and 4 MiB more. A leader closes its segment once the entries without any have so many bytes.
+const LONGEST_STEP: u64 = 56 << 20;
+const LONGEST_PAUSE: u64 = 16 << 20;
+/// A keeper takes this many times what a leader may add to a segment, apart from its transactions.
+const KEEPERS_ROOM: u64 = 3;
 
 pub const TOO_LONG: &str = "it is longer than its transactions can make it";
 
@@ -64,27 +74,66 @@ pub struct Fill {
     pub bytes: u64,
     pub entries: u64,
     pub transactions: u64,
+    /// Its leaves of evidence.
+    pub evidence: u64,
+    /// The bytes since its last block with transactions.
+    pub pause: u64,
 }
 
 impl Fill {
     /// Counts the log's next entry. After one that closes its segment, the count begins again.
     pub fn add(&mut self, entry: &Entry) {
-        self.bytes += entry.encoded_len() as u64;
-        self.entries += 1;
-        self.transactions += entry.block().map_or(0, |block| u64::from(block.count));
-        if entry.closes() {
-            *self = Self::default();
+        *self = self.with(entry).past(entry);
+    }
+
+    /// The same for an entry from a leader, unless no sound one makes it.
+    ///
+    /// An intruder records the same evidence 30,000 times, and no reader takes the segment's summary.
+    /// Or he gives two keepers a block that they cannot pass on, and no recovery brings the rest level.
+    pub fn admit(&mut self, entry: &Entry) -> Result<(), &'static str> {
+        let with = self.with(entry);
+        let after = with.past(entry);
+        if with.pause > LONGEST_STEP {
+            return Err("it is too long for one keeper to pass on to another");
+        }
+        if with.evidence > KEEPERS_ROOM * MOST_EVIDENCE || after.reaches(KEEPERS_ROOM) {
+            return Err("its segment should have been closed");
+        }
+        // Decoded, each set takes a hundred times its bytes.
+        if let Payload::Members(members) = &entry.payload
+            && !(1..=2).contains(&members.decode().voters.len())
+        {
+            return Err("it has neither one set of voters nor two");
+        }
+        *self = after;
+        Ok(())
+    }
+
+    fn with(self, entry: &Entry) -> Self {
+        let (length, block) = (entry.encoded_len() as u64, entry.block());
+        let is_evidence = |record: &&[u8]| leaf::kind(record) == Some(leaf::Kind::Evidence);
+        let evidence = block.map_or(0, |it| it.records().filter(is_evidence).count());
+        Self {
+            bytes: self.bytes + length,
+            entries: self.entries + 1,
+            transactions: self.transactions + block.map_or(0, |it| u64::from(it.count)),
+            evidence: self.evidence + evidence as u64,
+            pause: self.pause + length,
+        }
+    }
+
+    /// What is left of the count once `entry`, which it includes, is passed.
+    fn past(self, entry: &Entry) -> Self {
+        match entry.block() {
+            _ if entry.closes() => Self::default(),
+            Some(block) if block.count > 0 => Self { pause: 0, ..self },
+            _ => self,
         }
     }
 
     /// Whether the segment must close now, however few transactions it has.
     pub fn is_full(&self) -> bool {
-        self.reaches(1)
-    }
-
-    /// Whether a sound leader would have closed it long ago.
-    pub fn is_overfull(&self) -> bool {
-        self.reaches(3)
+        self.reaches(1) || self.evidence >= MOST_EVIDENCE || self.pause >= LONGEST_PAUSE
     }
 
     /// Whether it is full, given `room` times what a writer has apart from its transactions.
@@ -177,7 +226,7 @@ mod tests {
     use kedge_trust::{Seqno, Term};
 
     use super::*;
-    use crate::entry::{EntryId, Index, Payload};
+    use crate::entry::{EntryId, Index};
 
     /// How many GiB of one empty block a machine with so many GiB of memory takes.
     fn taken(memory: u64) -> u64 {

@@ -78,6 +78,7 @@ mod tests {
             bytes,
             entries,
             transactions,
+            ..Fill::default()
         }
     }
 
