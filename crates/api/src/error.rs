@@ -50,6 +50,7 @@ impl ApiError {
             Code::ReadOnly | Code::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Code::BodyTooSlow => StatusCode::REQUEST_TIMEOUT,
             Code::SequenceConflict
+            | Code::PartlyApplied
             | Code::PreconditionNeeded
             | Code::Overtaken
             | Code::HistoryLost

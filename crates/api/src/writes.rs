@@ -361,6 +361,14 @@ pub(super) fn respond(
             error.0.expected = Some(expected);
             Err(error)
         }
+        Reply::Partial { first, count } => {
+            let message = format!(
+                "only {count} of this request's payments were recorded, from seqno {first} on: a \
+                 leader that was broken into left the others out. Read which they are, and send \
+                 the others as this channel's next request"
+            );
+            Err(ApiError::new(Code::PartlyApplied, message))
+        }
         Reply::Forgotten(first) => {
             let message = format!(
                 "this request was applied, but its ids have been forgotten since. Do not pay again; \

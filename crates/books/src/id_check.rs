@@ -191,6 +191,8 @@ impl<'a> PaymentClaims<'a> {
 pub struct Lookup {
     pub through: Seqno,
     pub claims: Vec<IdClaim>,
+    /// The ledger has forgotten no id so far, so one that was not found was never used.
+    pub remembers_all: bool,
 }
 
 /// A [`Lookup`] in the making.
@@ -290,6 +292,7 @@ impl Request {
         Lookup {
             through: Seqno(0),
             claims: all.claims,
+            remembers_all: false,
         }
     }
 

@@ -253,4 +253,10 @@ pub enum Reply {
     OrderRefused(OrderFault, Time),
     /// [`Self::TurnedBack`] for a signed request, with what its next order must name as `previous`.
     OrderTurnedBack(TurnedBack, Hash),
+    /// It is a faithful repeat of a request of which a false leader has left payments out. The others
+    /// have so many consecutive seqnos from `first`.
+    Partial {
+        first: Seqno,
+        count: usize,
+    },
 }

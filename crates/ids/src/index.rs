@@ -104,6 +104,7 @@ impl Ids {
             claim.is_too_old |= claim.date.is_some() && claim.date <= searched.forgotten;
         }
         lookup.through = searched.through;
+        lookup.remembers_all = self.forgotten_before().is_none();
         Ok(())
     }
 
@@ -115,10 +116,11 @@ impl Ids {
         at_least: Seqno,
     ) -> Result<(Found, Option<Time>), Refusal> {
         let Searched { found, .. } = self.search(ids, |it| it, Seqno(0), at_least).await?;
-        Ok((
-            found,
-            self.view().and_then(|it| it.sealed.forgotten_before()),
-        ))
+        Ok((found, self.forgotten_before()))
+    }
+
+    fn forgotten_before(&self) -> Option<Time> {
+        self.view()?.sealed.forgotten_before()
     }
 
     /// The roots of the runs that this node goes by.

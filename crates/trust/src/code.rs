@@ -61,6 +61,9 @@ pub enum Code {
     BodyTooSlow,
     /// (409) Nothing was applied. The channel's next number is `error.expected`.
     SequenceConflict,
+    /// (409) An intruder left payments out of this request. Read those that the message names, and
+    /// send the others under the next number.
+    PartlyApplied,
     /// (409) Send the request again, with `error.precondition` as its `Kedge-Precondition`.
     PreconditionNeeded,
     /// (409) Another change or a recovery came first. Look at what holds now, and plan again.

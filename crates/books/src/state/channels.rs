@@ -1,6 +1,7 @@
 //! What each channel last did: all that is needed to answer a repeated request as before.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use kedge_trust::{Hash, Seqno, Time};
@@ -26,6 +27,11 @@ pub(crate) struct Channel {
 }
 
 impl Channel {
+    /// Those of the request's payments.
+    pub fn seqnos(&self) -> Range<Seqno> {
+        self.first..Seqno(self.first.0 + self.outcomes.len() as u64)
+    }
+
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (name, sequence) = (reader.short()?.into(), reader.u64()?);
         let (digest, first) = (Hash(*reader.array()?), reader.u64()?);

@@ -1,5 +1,6 @@
 //! From banks' requests to leaves: each channel's turn, each id's one use, and each outcome.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use kedge_trust::leaf::Kind;
@@ -130,12 +131,19 @@ impl Draft<'_> {
             match self.books.standing(bank, origin.channel, origin.sequence) {
                 Turn::Next => {}
                 Turn::Repeat(last) if last.digest == *batch.digest() => {
-                    return Ok(match claims {
-                        [] => results(last),
-                        _ => (self.repeat(members(), last))
-                            .map_or(Reply::Forgotten(last.first), |fates| {
-                                Reply::Fates(fates.into_iter().map(told).collect())
-                            }),
+                    let (first, count) = (last.first, last.outcomes.len());
+                    if self.leaves_owed(members(), last) > count {
+                        return Ok(Reply::Partial { first, count });
+                    }
+                    if claims.is_empty() {
+                        return Ok(results(last));
+                    }
+                    return Ok(match (self.repeat(members(), last), &batch.check) {
+                        (Some(fates), _) => Reply::Fates(fates.into_iter().map(told).collect()),
+                        (None, IdCheck::Done(it)) if it.remembers_all => {
+                            Reply::Partial { first, count }
+                        }
+                        (None, _) => Reply::Forgotten(first),
                     });
                 }
                 Turn::Repeat(last) => return conflict(last.sequence + 1),
@@ -266,8 +274,24 @@ impl Draft<'_> {
         self.books.settle_together(&members, self.effects)
     }
 
-    /// The answer to a faithful repeat of `last`, the last request on its channel, unless it is
-    /// forgotten which result is whose.
+    /// How many leaves a sound leader has given `last` at least: one for each payment that has no id,
+    /// and for each id that it used.
+    ///
+    /// An intruder leaves the first payment out, and no keeper can tell it from a repeat. If the
+    /// resend were answered from the leaves in order, each payment would get the next one's result.
+    fn leaves_owed<'a>(&self, members: impl Iterator<Item = Member<'a>>, last: &Channel) -> usize {
+        let (mut unnamed, mut used) = (0, BTreeSet::new());
+        for (_, claims) in members {
+            match claims.own {
+                Some(own) => used.extend(self.use_of(own).map(|it| it.placed.seqno)),
+                None => unnamed += 1,
+            }
+        }
+        unnamed + used.range(last.seqnos()).count()
+    }
+
+    /// The answer to a faithful repeat of `last`, the last request on its channel, unless nothing
+    /// shows which result is whose: its ids are forgotten, or some were left out.
     fn repeat<'a>(
         &self,
         members: impl Iterator<Item = Member<'a>>,
@@ -283,7 +307,7 @@ impl Draft<'_> {
             });
         let mut leaves = leaves.peekable();
         let members = Vec::from_iter(members);
-        let seqnos = last.first..Seqno(last.first.0 + last.outcomes.len() as u64);
+        let seqnos = last.seqnos();
         let was_barred = |claims: &PaymentClaims<'_>| {
             (claims.own).is_some_and(|own| self.recent.was_barred(own.key, last.first))
                 || (self.barred_since(claims, last.time)).is_some_and(|since| since < last.first)
