@@ -27,7 +27,7 @@ pub fn cancel(id: &str) -> Request {
 /// `request`, with its ids looked up in all that `leader` has committed.
 pub fn looked_up(leader: &Leader, request: Request) -> Request {
     let mut lookup = request.lookup();
-    lookup.through = leader.executor.committed().seqno();
+    (lookup.through, lookup.remembers_all) = (leader.executor.committed().seqno(), true);
     for claim in &mut lookup.claims {
         let mut leaves = leader.blocks.iter().flat_map(Block::leaves);
         let used = leaves.find(|leaf| IdEntry::in_leaf(leaf).any(|id| id.key() == claim.key));

@@ -1,6 +1,7 @@
 //! Whoever judges a block takes a bank's leaves only as that bank signed them.
 
 mod changes;
+mod omissions;
 
 use kedge_books::*;
 use kedge_trust::leaf::{self, Kind};
@@ -81,12 +82,8 @@ impl Service {
         (block, replies.remove(0))
     }
 
-    /// What the judge says of the block for `requests`, once a false leader has changed its records.
-    fn judges(
-        &self,
-        requests: &[Request],
-        edit: impl FnOnce(&mut Vec<Vec<u8>>),
-    ) -> Result<(), String> {
+    /// The block for `requests`, as a false leader signs it once he has changed its records.
+    fn edited(&self, requests: &[Request], edit: impl FnOnce(&mut Vec<Vec<u8>>)) -> Block {
         let (mut block, _) = self.leader.clone().execute(requests);
         let (mut records, mut bytes) = (block.records().map(Vec::from).collect(), Vec::new());
         edit(&mut records);
@@ -103,6 +100,16 @@ impl Service {
             ..BlockHeader::peek(&block.signature).unwrap()
         };
         block.signature = header.sign(&signer().key);
+        block
+    }
+
+    /// What the judge says of the block for `requests`, once a false leader has changed its records.
+    fn judges(
+        &self,
+        requests: &[Request],
+        edit: impl FnOnce(&mut Vec<Vec<u8>>),
+    ) -> Result<(), String> {
+        let block = self.edited(requests, edit);
         let verdict = self.judge.clone().replay(&block);
         // As a restore judges, with the signatures checked ahead.
         let ahead = (self.judge.clone()).replay_as(&block, block.check_signatures());

@@ -517,3 +517,105 @@ fn no_succession_is_recorded_for_a_link_that_the_ledger_lacks() {
     let request = change(Change::Succession(signed_by(&REPLICAS, succession).into()));
     assert_refused(refusal(&service.book(&request)), "not of this ledger");
 }
+
+#[test]
+fn no_leaf_hides_among_those_of_a_signed_change() {
+    let service = Service::signed_by_all();
+    let request = [service.current(SOUTH, change(stop("south")))];
+    let unsigned = looked_up(&service.leader, send(&[named("forged", 1)]));
+    let (paid, _) = service.unbound().leader.execute(&[unsigned]);
+    let (sound, _) = service.leader.clone().execute(&request);
+    let verdict = service.judges(&request, |records| {
+        records[2] = paid.records().next().unwrap().into();
+        records[3] = [&[0; 8][..], &[Kind::Omitted as u8], &sound.records].concat();
+    });
+    assert_refused(verdict, "gives other leaves");
+}
+
+#[test]
+fn a_change_that_no_leaf_has_room_for_is_refused() {
+    for length in [60_000, 65_400, 65_489, 65_490, 65_535, 70_000] {
+        let name = || "x".repeat(length);
+        for removal in [
+            Change::RemoveMirror { name: name() },
+            Change::RemoveSpare { name: name() },
+            Change::RemoveReplica { name: name() },
+            Change::RemoveKeeper { name: name() },
+        ] {
+            let mut service = Service::signed_by_all();
+            let reply = service.book(&service.current(OPERATORS[0], change(removal)));
+            match length {
+                ..65_490 => assert_eq!(refusal(&reply), Ok(())),
+                _ => assert_refused(refusal(&reply), "takes at most"),
+            }
+        }
+    }
+}
+
+/// Each byte changed, and each taken for a length and given that many bytes or none.
+fn mutants(record: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    (8..record.len()).flat_map(move |at| {
+        let (before, byte) = (&record[..at], record[at]);
+        let changed = [0, byte ^ 1, byte.wrapping_add(2), 0x7f, 0xff];
+        let changed = changed.map(|it| [before, &[it], &record[at + 1..]].concat());
+        let rest = record.get(at + 1 + usize::from(byte)..);
+        let resized = rest.into_iter().flat_map(move |rest| {
+            [0, 9, 65, 127, 255].map(|it| [before, &[it], &vec![b'E'; it.into()], rest].concat())
+        });
+        changed.into_iter().chain(resized)
+    })
+}
+
+/// Nobody need sign here, so that every mutant is read and executed.
+#[test]
+fn a_false_leaf_is_refused_or_can_be_read_and_sealed() {
+    let mut service = Service::signed_by_all().unbound();
+    service.judge = service.leader.executor.clone();
+    let unsigned = |service: &Service, request| looked_up(&service.leader, request);
+    service.commit(&[unsigned(&service, send(&[held("open", 60_000)]))]);
+    let returned = Payment {
+        returns: Some(Box::new(PaymentName {
+            bank: "south".into(),
+            id: "original".parse().unwrap(),
+        })),
+        attachment: Some(Attachment(vec![1; 3])),
+        not_after: Some(Time::MAX),
+        ..held("all parts", 5)
+    };
+    let cap = Change::CreditCap {
+        bank: Some("north".into()),
+        currency: "EUR".into(),
+        amount: Some(5),
+    };
+    let requests = [
+        open([account("new", "north", "EUR", 5)]),
+        freeze("n1", true),
+        pay("north", "c", 1, &[payment("n1", "nobody", 1)]),
+        pay("north", "c", 1, &[held("open", 60_000)]),
+        send(&[named("a", 1), returned]),
+        cancel("b"),
+        decide(true, &["open"], false),
+        change(Change::SnapshotEvery(500_000)),
+        change(Change::AddMirror(node(51))),
+        change(cap),
+        change(stop("north")),
+    ];
+    for request in requests.map(|it| [unsigned(&service, it)]) {
+        let (sound, _) = service.leader.clone().execute(&request);
+        assert!(sound.count > 0, "{request:?}");
+        for (place, record) in sound.records().enumerate() {
+            for mutant in mutants(record) {
+                let block = service.edited(&request, |records| records[place] = mutant);
+                let mut judge = service.judge.clone();
+                if judge.replay(&block).is_ok() {
+                    for leaf in block.leaves() {
+                        assert!(Transaction::decode(&leaf).is_ok(), "{leaf:?}");
+                    }
+                    let mut shadow = service.leader.shadow.clone();
+                    shadow.apply(&judge.commit());
+                    assert_eq!(shadow.cut().1.state, judge.digest());
+                }
+            }
+        }
+    }
+}
