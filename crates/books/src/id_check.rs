@@ -118,6 +118,11 @@ impl IdClaim {
         self.earlier = Some((IdUse::in_leaf(&leaf).expect("it has a key"), leaf).into());
     }
 
+    /// As far as it has been looked up.
+    pub fn is_unused(&self) -> bool {
+        self.earlier.is_none()
+    }
+
     #[inline]
     pub(crate) fn earlier(&self) -> Option<&(IdUse, Bytes)> {
         self.earlier.as_deref()

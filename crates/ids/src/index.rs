@@ -4,9 +4,11 @@
 //! another machine only if this disk fails it, and those two kinds of wait have separate threads.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use kedge_books::{BankId, IdRole, IdRunRoot, Lookup, Request, hold_parties};
 use kedge_protocol::Refusal;
 use kedge_protocol::keeper::IdMatches;
@@ -64,7 +66,11 @@ pub(crate) struct Shared {
     pub view: watch::Sender<Option<Arc<View>>>,
     /// For the keepers, once [`Ids::consult`] has begun.
     pub questions: Mutex<Option<mpsc::Sender<Question>>>,
-    pub near: Arc<Semaphore>,
+    /// Whether no keeper may be able to look old ids up, as far as a leader has heard.
+    pub doubts_keepers: AtomicBool,
+    near: Arc<Semaphore>,
+    /// For other nodes' questions, behind which none of this node's own must wait.
+    pub asked: Arc<Semaphore>,
     far: Arc<Semaphore>,
     /// For the transactions that a keeper names, which must not wait behind the searches that it overtook.
     named: Arc<Semaphore>,
@@ -77,7 +83,9 @@ impl Ids {
             shelf,
             view: watch::Sender::new(None),
             questions: Mutex::default(),
+            doubts_keepers: true.into(),
             near: Arc::new(Semaphore::new(WAITING)),
+            asked: Arc::new(Semaphore::new(WAITING)),
             far: Arc::new(Semaphore::new(WAITING)),
             named: Arc::new(Semaphore::new(WAITING)),
             problem: Mutex::default(),
@@ -240,7 +248,7 @@ impl Ids {
         far.dedup();
         let ask_keepers = || {
             let sought = far.iter().map(|position| ids[*position]).collect();
-            self.ask_keepers(&view, sought, through)
+            self.ask_keepers(&view, sought, through).map(Result::ok)
         };
         let follow = async |matches: IdMatches| {
             // The keeper may have come further. The executor answers for that part.

@@ -8,6 +8,7 @@
 //! - It gives only seqnos. The asker reads and verifies each transaction.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::select_ok;
@@ -18,7 +19,7 @@ use kedge_peer::{Network, Version};
 use kedge_protocol::keeper::{FindIds, IdMatches};
 use kedge_protocol::{Connections, Refusal, Request, TypedCall};
 use kedge_tasks::offload;
-use kedge_trust::{Checkpoint, Fingerprint, Seqno};
+use kedge_trust::{Checkpoint, Code, Fingerprint, Seqno};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -35,9 +36,20 @@ const WAITING: usize = 1 << 16;
 /// The keeper that answered last is asked alone for this long, and then all are.
 pub(crate) const HEAD_START: Duration = Duration::from_millis(250);
 const TRIP_TIMEOUT: Duration = Duration::from_secs(2);
+/// How a keeper refuses if it lacks a run, or cannot read it.
+const BLIND: Code = Code::StorageFailed;
 
 /// One look-up's part of a trip.
-pub(crate) type Question = (FindIds, oneshot::Sender<IdMatches>);
+pub(crate) type Question = (FindIds, oneshot::Sender<Result<IdMatches, Unanswered>>);
+
+/// Why no keeper has answered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Unanswered {
+    /// They are silent, or not ready for the question.
+    Unheard,
+    /// Some say that they lack what it takes.
+    Blind,
+}
 
 struct Keepers<F> {
     identity: Fingerprint,
@@ -87,16 +99,16 @@ impl Ids {
         view: &View,
         ids: Vec<Sought>,
         through: Seqno,
-    ) -> Option<IdMatches> {
+    ) -> Result<IdMatches, Unanswered> {
         let question = FindIds {
             ids: ids.into_iter().map(|(key, date)| (key.0, date)).collect(),
             through,
             history: view.cut,
         };
         let (answer, answered) = oneshot::channel();
-        let questions = self.0.questions.lock().clone()?;
-        questions.try_send((question, answer)).ok()?;
-        answered.await.ok()
+        let questions = self.0.questions.lock().clone();
+        drop(questions.map(|it| it.try_send((question, answer))));
+        answered.await.unwrap_or(Err(Unanswered::Unheard))
     }
 
     /// A keeper's answer, from its own disk alone. `holds` says whether its log has passed a root.
@@ -111,13 +123,13 @@ impl Ids {
         if view.cut != asked.history && !holds(asked.history).await {
             return Err(lags());
         }
-        let place = self.0.near.clone().acquire_owned().await;
+        let place = self.0.asked.clone().acquire_owned().await;
         let search = move || {
             let ids = asked.ids.into_iter().map(|(key, date)| (IdKey(key), date));
             let seqnos = view.matches(&view.screen(ids, Seqno(0)));
             drop(place);
             Ok(IdMatches {
-                seqnos: seqnos.map_err(|why| Refusal::catching_up(why.to_string()))?,
+                seqnos: seqnos.map_err(|why| Refusal::new(BLIND, why.to_string()))?,
                 forgotten: view.cover.newest_forgotten(),
             })
         };
@@ -126,7 +138,7 @@ impl Ids {
 }
 
 impl<F: Fn() -> Vec<Member> + Sync> Keepers<F> {
-    /// Makes one trip for all `questions`. If it fails, they get no answer.
+    /// Makes one trip for all `questions`.
     async fn answer(&self, questions: Vec<Question>) {
         let asked = || questions.iter().map(|(asked, _)| asked);
         let history = asked().map(|it| it.history).max_by_key(|it| it.seqno);
@@ -136,8 +148,15 @@ impl<F: Fn() -> Vec<Member> + Sync> Keepers<F> {
             history: history.expect("a trip has a question"),
         };
         let call = call.under(self.identity);
-        let Ok(Some(mut all)) = timeout(TRIP_TIMEOUT, self.ask_any(&call)).await else {
-            return tracing::debug!("no keeper has answered for {} look-ups", questions.len());
+        let is_any_blind = AtomicBool::new(false);
+        let asking = self.ask_any(&call, &is_any_blind);
+        let Ok(Some(mut all)) = timeout(TRIP_TIMEOUT, asking).await else {
+            tracing::debug!("no keeper has answered for {} look-ups", questions.len());
+            let why = match is_any_blind.load(Relaxed) {
+                true => Unanswered::Blind,
+                false => Unanswered::Unheard,
+            };
+            return (questions.into_iter()).for_each(|(_, answer)| drop(answer.send(Err(why))));
         };
         all.seqnos.sort_unstable();
         let (mut rest, mut start) = (all.seqnos.as_slice(), 0);
@@ -145,20 +164,25 @@ impl<F: Fn() -> Vec<Member> + Sync> Keepers<F> {
             let (end, own) = (start + asked.ids.len(), rest);
             rest = &rest[rest.partition_point(|(position, _)| *position < end)..];
             let own = own[..own.len() - rest.len()].iter();
-            let _it_may_have_gone = answer.send(IdMatches {
+            let _it_may_have_gone = answer.send(Ok(IdMatches {
                 seqnos: own.map(|(at, seqno)| (at - start, *seqno)).collect(),
                 forgotten: all.forgotten,
-            });
+            }));
             start = end;
         }
     }
 
-    async fn ask_any(&self, call: &TypedCall<IdMatches>) -> Option<IdMatches> {
+    async fn ask_any(
+        &self,
+        call: &TypedCall<IdMatches>,
+        is_any_blind: &AtomicBool,
+    ) -> Option<IdMatches> {
         let (mut others, favourite) = ((self.named)(), self.favourite.lock().clone());
         let first = others
             .extract_if(.., |it| Some(&*it) == favourite.as_ref())
             .next();
-        let ask = |keeper: Member| self.ask(keeper, call).boxed();
+        let note = |why: &Refusal| _ = is_any_blind.fetch_or(why.is(BLIND), Relaxed);
+        let ask = |keeper: Member| self.ask(keeper, call).inspect_err(note).boxed();
         let mut asking = Vec::new();
         if let Some(mut first) = first.map(ask) {
             match timeout(HEAD_START, &mut first).await {

@@ -19,6 +19,7 @@ mod filter;
 mod follow;
 mod index;
 mod jobs;
+mod judges;
 mod keepers;
 mod merge;
 mod part;

@@ -75,6 +75,7 @@ impl AppendOnly {
         let start = start.expect("a verified log has its opening");
         let pledged = pledged.and_then(|it| window.end_by(it.min(tip.end.entry.index)));
         drop(window);
+        let held = pledged.map_or(start, |it| it.max(start));
         let mut reach = Reach {
             queued: tip.end,
             time: passed.time,
@@ -82,8 +83,11 @@ impl AppendOnly {
             executed,
             checked: start,
             blind_since: None,
+            unanswered: None,
+            held_by_a_fellow: start,
+            maybe_shown: pledged.map_or(tip.end, |_| held),
             vouched: Seqno(0),
-            held: pledged.map_or(start, |it| it.max(start)),
+            held,
             released: Seqno(0),
             said_released: Seqno(0),
             false_block: None,
@@ -163,11 +167,12 @@ impl AppendOnly {
         Ok(())
     }
 
-    /// The wait until all that is queued now is held, or never will be.
+    /// The wait until all that is queued now is held, or cannot be for now.
     pub fn until_held(&self) -> impl Future<Output = ()> + use<> {
         let mut reach = self.reach.subscribe();
         let queued = Some(reach.borrow().queued);
-        let is_over = move |it: &Reach| Some(it.held) >= queued.min(it.limit()) || it.is_closed;
+        let is_over =
+            move |it: &Reach| Some(it.held) >= queued.min(it.within_reach()) || it.is_closed;
         async move { _ = reach.wait_for(is_over).await }
     }
 
@@ -193,6 +198,15 @@ impl AppendOnly {
     pub fn note_released(&self, checkpoint: Checkpoint) {
         if self.ledger.checkpoint_at(checkpoint.seqno) == Some(checkpoint) {
             (self.reach).send_modify(|reach| reach.release(checkpoint.seqno));
+        }
+    }
+
+    /// Takes in that another keeper holds a log with that end, if this one has it too.
+    pub fn note_held_by_a_fellow(&self, end: End) {
+        // No cut comes between the look and the note.
+        let window = self.ledger.window.read();
+        if window.end_at(end.entry) == Some(end) {
+            self.note(|reach| reach.held_by_a_fellow = reach.held_by_a_fellow.max(end));
         }
     }
 

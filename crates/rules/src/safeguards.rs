@@ -114,8 +114,8 @@ pub enum Safeguard {
     KeepersLookIdsUp,
     /// After a start it takes for judged only what it has pledged.
     KeepersJudgeAgainAfterACrash,
-    /// What it has held without looking the ids up, it looks up when it can.
-    UncheckedIdsAreMarked,
+    /// If it cannot, it holds only what another keeper holds.
+    FailedLookUpsAreNoPass,
     /// It copies no replica's log.
     KeepersCopyOnlyFromKeepers,
     /// It refuses those of the service's own leaves that could do lasting harm.

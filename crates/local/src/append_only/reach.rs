@@ -28,8 +28,14 @@ pub struct Reach {
     pub(super) executed: Option<End>,
     /// The ids up to here have been looked up, by this keeper or another.
     pub checked: End,
-    /// Since when look-ups have failed. Meanwhile it holds blocks beyond `checked`.
+    /// Since when look-ups have failed.
     pub blind_since: Option<Instant>,
+    /// The last block whose look-up has failed.
+    pub(super) unanswered: Option<End>,
+    /// Another keeper holds the log up to here.
+    pub(super) held_by_a_fellow: End,
+    /// Before its start, this keeper may have answered for the log up to here.
+    pub(super) maybe_shown: End,
     /// A majority of the keepers holds the log up to here.
     pub(super) vouched: Seqno,
     /// Synced, judged and pledged. It never goes back.
@@ -65,13 +71,22 @@ impl Reach {
         self.limit().min(Some(self.held))
     }
 
-    /// Whether every block has had its verdict since the log was loaded.
+    /// Whether every block has had its verdict since the log was loaded, or can have none for now.
     pub fn is_settled(&self) -> bool {
         self.has_settled(self.queued)
     }
 
+    /// A recovery may leave out a block that nobody can judge, unless that may have been acknowledged.
     pub(super) fn has_settled(&self, end: End) -> bool {
-        self.judged().min(Some(self.held)) >= self.limit().min(Some(end))
+        let due = self
+            .within_reach()
+            .max(self.limit().min(Some(self.maybe_shown)));
+        self.judged().min(Some(self.held)) >= due.min(Some(end))
+    }
+
+    /// How far verdicts are to be expected.
+    pub(super) fn within_reach(&self) -> Option<End> {
+        self.limit().min(self.passed_blind().or(Some(self.queued)))
     }
 
     /// How far there is anything to judge.
@@ -80,8 +95,17 @@ impl Reach {
     }
 
     fn judged(&self) -> Option<End> {
-        let checked = self.blind_since.map_or(self.checked, |_| self.queued);
+        let checked = self.passed_blind().unwrap_or(self.checked);
         self.executed.min(Some(checked)).min(self.limit())
+    }
+
+    /// While a look-up fails, how far the keeper goes without it: no further than one that has made its own.
+    ///
+    /// An intruder floods the keepers until their look-ups time out, and sends a bank's order again. If they
+    /// held it meanwhile, a majority would, and it would stand twice.
+    fn passed_blind(&self) -> Option<End> {
+        let passed = self.checked.max(self.held).max(self.held_by_a_fellow);
+        (Some(self.checked) < self.unanswered).then_some(passed)
     }
 
     /// How far the log may be held, if that is further than it is.
@@ -114,6 +138,9 @@ impl Reach {
     pub(super) fn cut(&mut self, end: End) {
         (self.queued, self.synced, self.executed) = (end, end, Some(end));
         (self.said_released, self.false_block) = (self.released, None);
+        self.unanswered = self.unanswered.min(Some(end));
+        self.held_by_a_fellow = self.held_by_a_fellow.min(end);
+        self.maybe_shown = self.maybe_shown.min(end);
         self.directories.retain(|(since, _)| *since <= end.seqno);
     }
 }

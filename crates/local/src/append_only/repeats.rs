@@ -2,8 +2,10 @@
 //!
 //! A bank's resend is as genuine as its first attempt, so only this stops a leader from booking both.
 //!
-//! Invariant: `checked` passes a block only once its ids were looked up here, or a majority holds it.
-//! Nothing beyond that is sealed, so a start or a copy finds all that is unchecked, and checks it.
+//! Invariants:
+//! - A look-up that fails is no verdict. The first keeper to hold a block has looked its ids up.
+//! - `checked` passes a block only once its ids were looked up here, or a majority holds it. Nothing
+//!   beyond that is sealed, so a start or a copy finds all that is unchecked, and checks it.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -18,7 +20,7 @@ use kedge_books::{Block, IdEntry, IdKey, IdRole, IdUse};
 use kedge_ids::{Found, Sought};
 use kedge_rules::keepers::End;
 use kedge_rules::keepers::verdict::Memory;
-use kedge_rules::safeguards::Safeguard::{KeepersLookIdsUp, UncheckedIdsAreMarked};
+use kedge_rules::safeguards::Safeguard::{FailedLookUpsAreNoPass, KeepersLookIdsUp};
 use kedge_store::Index;
 use kedge_tasks::offload;
 use kedge_trust::{Seqno, Time};
@@ -142,10 +144,13 @@ impl AppendOnly {
             while !ids.is_empty() {
                 match self.ledger.ids.used(ids.clone(), seen).await {
                     Ok(found) => return found,
-                    Err(_) if !UncheckedIdsAreMarked.is_kept() => break,
+                    Err(_) if !FailedLookUpsAreNoPass.is_kept() => break,
                     Err(_) => self.recent.lock().unanswered = ids.clone(),
                 }
-                self.note(|reach| _ = reach.blind_since.get_or_insert_with(Instant::now));
+                self.note(|reach| {
+                    reach.blind_since.get_or_insert_with(Instant::now);
+                    reach.unanswered = reach.unanswered.max(Some(end));
+                });
                 sleep(RETRY).await;
             }
             Default::default()

@@ -38,6 +38,9 @@ impl Engine {
                 (self.core.ledger.ids)
                     .extend(Arc::make_mut(lookup), at_least)
                     .await?;
+                if look == 0 && self.has_judges() {
+                    self.core.ledger.ids.check_judges(lookup).await?;
+                }
                 request = request.looked_up(lookup.clone());
             }
             let done = self.apply(sender, request).await?;
@@ -47,6 +50,12 @@ impl Engine {
             }
         }
         Err(Refusal::overloaded())
+    }
+
+    /// Whether its blocks wait for keepers.
+    fn has_judges(&self) -> bool {
+        let core = &self.core;
+        !core.chain.is_drill() && core.directory.load().keeper_list(&core.identity).is_some()
     }
 
     /// Whether the leader may need a disk for `request`, judging by this replica's equal runs. It then
@@ -64,7 +73,17 @@ pub async fn run(engine: Arc<Engine>) {
         Vec::from_iter((directory.keepers().filter(|_| !core.chain.is_drill())).cloned())
     };
     let asking = (core.ledger.ids).consult(core.host.setup.network.clone(), core.identity, named);
-    tokio::join!(biased; asking, record_roots(&engine));
+    tokio::join!(biased; asking, record_roots(&engine), watch_keepers(&engine));
+}
+
+async fn watch_keepers(engine: &Engine) {
+    loop {
+        engine
+            .until_leader(|leader| leader == Some(engine.core.host.id))
+            .await;
+        engine.core.ledger.ids.try_keepers().await;
+        sleep(RETRY).await;
+    }
 }
 
 /// Has the ledger vouch for each new run, so that a node on an empty disk can fetch it.

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_local::end_of;
 use kedge_peer::Version;
 use kedge_protocol::Request;
 use kedge_protocol::keeper::{AskEntries, AskWitnessed};
@@ -84,8 +85,12 @@ impl Keeper {
                 .ask(&call, CALL_TIMEOUT)
                 .await
                 .unwrap_or_default();
+            // A keeper gives only what it holds. A recovery may name other sources too.
+            let given = (entries.last().and_then(end_of)).filter(|_| self.is_fellow(&fellow.key));
             if let Err(why) = held.log.append(entries, |_| may_append()).await {
                 tracing::debug!("the entries of {} are not taken: {why}", fellow.name);
+            } else if let Some(end) = given {
+                held.log.note_held_by_a_fellow(end);
             }
         }
     }

@@ -69,6 +69,9 @@ impl Keeper {
     /// Takes in how far the others hold this log. They were asked whether they hold its `end`.
     pub(super) fn note_holders(&self, held: &Held, end: End, round: &Round) {
         let ledger = &held.log.ledger;
+        let answers = round.values().map(|(_, greeted)| &greeted.answer);
+        let ends = answers.filter_map(|it| it.end.filter(|_| it.identity == ledger.identity));
+        ends.for_each(|end| held.log.note_held_by_a_fellow(end));
         let others = round.iter().filter_map(|(id, (_, greeted))| {
             let answer = Some(&greeted.answer).filter(|it| it.identity == ledger.identity)?;
             let theirs = match greeted.holds {
@@ -96,8 +99,8 @@ impl Held {
         let reach = self.log.reach.borrow();
         (reach.blind_since?.elapsed() >= BLIND_FOR).then(|| {
             format!(
-                "this keeper cannot look payment ids up, and relies on the other keepers for those after \
-                 seqno {}. A majority must be able to: mend its disk, or start it on an empty one",
+                "this keeper cannot look payment ids up, so after seqno {} it holds only what another \
+                 keeper does. Mend its disk, or start it on an empty one",
                 reach.checked.seqno
             )
         })

@@ -1,6 +1,7 @@
 //! An intruder has the replicas' keys and the service key, and feeds the real keepers. Each story also
 //! runs with the check that stops him left out, and must then fail.
 
+mod blindness;
 mod orders;
 
 use std::sync::Arc;
@@ -14,15 +15,13 @@ use kedge_protocol::{Connection, Refusal, Request as _};
 use kedge_restore::{Options, Sources, restore};
 use kedge_rules::keepers::verdict::LONGEST_LEAP;
 use kedge_rules::safeguards::Safeguard::{self, *};
-use kedge_store::ids::IDS;
-use kedge_store::{Disk, Entry, EntryId, Index, LEDGER, Payload, SegmentName, Tail};
+use kedge_store::{Entry, EntryId, Index, Payload, Tail};
 use kedge_trust::{Checkpoint, Evidence, Hash, Seqno, Time};
 
 use super::keepers::kept;
 use crate::banks::{CREDIT_LIMIT, DORMANT, bank_name};
 use crate::dealers::DEAL;
 use crate::runner::for_seeds;
-use crate::tampering::files;
 use crate::world::{Machine, OPERATOR, SECOND, TICK, World};
 
 const ALL: [usize; 3] = [0, 1, 2];
@@ -282,40 +281,6 @@ fn no_keeper_answers_for_an_id_that_was_used_long_ago_lately_or_in_the_same_bloc
         assert!(world.has_alarm(0, "uses a payment id that was used"));
         intruder.books(&mut world, &ALL, pay(id("new"), 1));
         world.throws_him_out()
-    });
-}
-
-/// He follows the resend with blocks that call it released, and that close its segment.
-#[test]
-fn a_keeper_that_cannot_look_ids_up_goes_on_and_disowns_a_resend_once_it_can() {
-    holds_only_with(UncheckedIdsAreMarked, |seed| {
-        let (mut world, mut intruder) = Intruder::breaks_in(seed);
-        let (others, own) = (world.keeper_keys(1..3), world.keeper_keys([0]));
-        world.block(&others, &own);
-        world.block(&own, &others);
-        world.keepers[0].kill();
-        let disk = world.keepers[0].disk.clone();
-        let mut sealed = files(&disk, LEDGER);
-        sealed.retain(|name| matches!(SegmentName::parse(name), Some(SegmentName::Sealed { .. })));
-        sealed.pop();
-        for name in files(&disk, IDS).iter().chain(&sealed) {
-            disk.remove(name).unwrap();
-        }
-        world.keepers[0].start();
-        world.run_for(3 * SECOND);
-
-        let plain = intruder.ids.iter().find(|it| it.date().is_none());
-        let resend = [pay(*plain.unwrap(), 1)];
-        let filling = Vec::from_iter((0..60).map(|n| pay(id(&format!("filling {n}")), 1)));
-        let blocks = intruder.makes(&[&resend, &filling, &[pay(id("last"), 1)]]);
-        let shown = world.command(intruder.call(&world, 0, Some(&blocks)));
-        assert_eq!(shown, Ok(intruder.executor.tip()), "{}", world.describe());
-        world.run_for(3 * SECOND);
-        let has_said_so = world.has_alarm(0, "cannot look payment ids up");
-
-        world.net.heal();
-        world.run_for(10 * SECOND);
-        world.throws_him_out() && has_said_so
     });
 }
 

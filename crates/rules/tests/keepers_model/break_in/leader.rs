@@ -43,8 +43,10 @@ enum Guard {
 #[derive(Debug)]
 struct Leader {
     keepers: usize,
-    /// How many cannot look ids up, and go on all the same.
+    /// How many cannot look ids up. They hold only what they copy from another keeper.
     blind: usize,
+    /// Those of release 0.6.0 hold what the leader brings, too.
+    blind_hold_anything: bool,
     /// How many blocks he can add to a log.
     blocks: usize,
     /// Whether one keeper may be emptied.
@@ -320,7 +322,11 @@ impl Model for Leader {
             Step::Judge(at) => {
                 let keeper = &mut next.keepers[at];
                 let log = keeper.held.then(keeper.synced.take()?);
-                if log.last() != FORGED && (keeper.is_blind || !is_repeat(log)) {
+                let is_passed = match keeper.is_blind {
+                    true => self.blind_hold_anything,
+                    false => !is_repeat(log),
+                };
+                if log.last() != FORGED && is_passed {
                     self.take(keeper, log, keeper.checked);
                 }
             }
@@ -418,6 +424,7 @@ fn leader(keepers: usize, blind: usize, left_out: Option<Guard>) -> Leader {
     Leader {
         keepers,
         blind,
+        blind_hold_anything: false,
         blocks,
         may_empty: keepers == 3,
         is_sudden: false,
@@ -448,13 +455,26 @@ fn deeper_a_lying_leader_beside_an_emptied_keeper_of_five() {
     });
 }
 
+fn as_in_0_6(leader: Leader) -> Leader {
+    Leader {
+        blind_hold_anything: true,
+        ..leader
+    }
+}
+
 #[test]
-fn one_keeper_that_cannot_look_ids_up_lets_a_resend_in_unless_the_others_judge_its_log() {
-    breaks(
-        leader(5, 1, Some(Guard::MarksUncheckedIds)),
-        NOTHING_DOUBLED,
-    );
-    breaks(leader(5, 3, None), NOTHING_DOUBLED);
+fn one_keeper_that_passes_unchecked_ids_lets_a_resend_in_unless_the_others_judge_its_log() {
+    holds(as_in_0_6(leader(3, 1, None)));
+    holds(as_in_0_6(leader(5, 2, None)));
+    let unmarked = leader(5, 1, Some(Guard::MarksUncheckedIds));
+    breaks(as_in_0_6(unmarked), NOTHING_DOUBLED);
+}
+
+#[test]
+fn no_resend_stands_though_most_keepers_cannot_look_ids_up() {
+    holds(leader(3, 2, None));
+    holds(leader(5, 3, None));
+    breaks(as_in_0_6(leader(5, 3, None)), NOTHING_DOUBLED);
 }
 
 fn sudden(keepers: usize, left_out: Option<Guard>) -> Leader {

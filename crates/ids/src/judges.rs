@@ -1,0 +1,56 @@
+//! A leader books no id that no keeper can look up.
+//!
+//! Keepers hold a block only once one of them has looked its ids up. A block that none can judge holds
+//! up every later one, though payments on channels and new UUIDv7s need no run at all.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use kedge_books::{IdKey, Lookup};
+use kedge_protocol::Refusal;
+use kedge_trust::Seqno;
+
+use crate::Ids;
+use crate::follow::View;
+use crate::keepers::Unanswered;
+use crate::search::Sought;
+
+impl Ids {
+    /// Asks the keepers about an id that may be anywhere. Until one fails to tell, no request waits for them.
+    pub async fn try_keepers(&self) {
+        let view = self.until(|_| true).await;
+        let mut key = IdKey(Default::default());
+        key.0[..8].copy_from_slice(&view.history.seqno().0.to_le_bytes());
+        let are_blind = self.are_blind_to(&view, [(key, None)]).await;
+        self.0.doubts_keepers.store(are_blind, Relaxed);
+    }
+
+    /// Refuses a request with new ids if the keepers could not judge them.
+    pub async fn check_judges(&self, lookup: &Lookup) -> Result<(), Refusal> {
+        let new = lookup.claims.iter().filter(|it| it.is_unused());
+        match self.view().filter(|_| self.0.doubts_keepers.load(Relaxed)) {
+            Some(view)
+                if self
+                    .are_blind_to(&view, new.map(|it| (it.key, it.date)))
+                    .await =>
+            {
+                Err(Refusal::catching_up(
+                    "no keeper can tell now whether an id of the request has been used, so nothing \
+                     was done; send the same request again later",
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Keepers that are silent hold no block anyway, so only their own word counts.
+    async fn are_blind_to(&self, view: &View, ids: impl IntoIterator<Item = Sought>) -> bool {
+        let may_be_sealed =
+            |(_, date): &Sought| (view.sealed.last).is_some_and(|last| last.so_far.may_hold(*date));
+        let ids = Vec::from_iter(ids.into_iter().filter(may_be_sealed));
+        !ids.is_empty()
+            && matches!(
+                self.ask_keepers(view, ids, Seqno(0)).await,
+                Err(Unanswered::Blind)
+            )
+    }
+}
