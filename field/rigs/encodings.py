@@ -1,7 +1,7 @@
 """The ledger's bytes, as docs/formats/ describes them, for tests that write their own."""
 
+import re
 import struct
-import subprocess
 import zlib
 from functools import reduce
 from hashlib import sha256
@@ -16,6 +16,7 @@ BLANK, MEMBERS, BLOCK = range(3)
 PLAIN_PAYMENT, ACCOUNT, EVIDENCE, CHANGE, PAYMENT, CANCELLATION = 1, 2, 3, 6, 9, 10
 ID_RUNS, ORDER, OMITTED, VOUCHING = 13, 14, 15, 18
 STAMP_BYTES, TIME_BYTES, SALT_BYTES = 38, 6, 16
+ZSTD_BLOCK = 128 << 10
 
 
 def short(text):
@@ -56,11 +57,15 @@ def framed(tag, body):
 
 
 def packed(frame):
-    """As a leader may send it: in Zstandard, padded to an eighth of its length."""
-    words = ["zstd", "-1", "-q", f"--stream-size={len(frame)}"]
-    compressed = subprocess.run(words, input=frame, capture_output=True, check=True).stdout
-    padding = max(0, len(frame) // 8 + 1 - len(compressed))
-    return compressed + struct.pack("<II", 0x184D2A50, padding) + bytes(padding)
+    """As a leader may send it: in Zstandard, padded to an eighth. Only runs of zeros shrink."""
+    out = bytearray(struct.pack("<IBI", 0xFD2FB528, 0xA0, len(frame)))
+    for at, part in enumerate(re.split(rb"(\0{64,})", frame)):
+        for start in range(0, len(part), ZSTD_BLOCK):
+            block, is_run = part[start : start + ZSTD_BLOCK], at % 2
+            out += (len(block) << 3 | is_run << 1).to_bytes(3, "little")
+            out += b"\0" if is_run else block
+    padding = max(0, len(frame) // 8 - len(out))
+    return bytes(out) + b"\1\0\0" + struct.pack("<II", 0x184D2A50, padding) + bytes(padding)
 
 
 def envelope(key, kind, *fields):

@@ -105,6 +105,20 @@ class Intruder:
         other.tree, other.unsent, other.links = copy.deepcopy(self.tree), list(self.unsent), {}
         return other
 
+    def take_back(self):
+        """Goes on from before the ledger's last block, which he gives."""
+        *self.blocks, taken = self.blocks
+        self.tree, self.index = Tree(), self.blocks[-1].index
+        self.tree.add(leaf for block in self.blocks for leaf in block.leaves())
+        self.after = self.tree.size, self.tree.root()
+        return taken
+
+    def add_again(self, block):
+        """Books a block's one order and its leaves once more."""
+        (kind, body), *leaves = block.bodies()
+        stamp, seed = self.stamp(), masked(block.stamp, block.first, body[2:34])
+        self.add_block([(kind, body[:2] + self.masked(stamp, 0, seed) + body[34:]), *leaves], stamp)
+
     def stamp(self, time=None):
         """A new one, for that time in milliseconds, or else for the time of the last true block."""
         time = time.to_bytes(TIME_BYTES) if time else self.last.stamp[:TIME_BYTES]

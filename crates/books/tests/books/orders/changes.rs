@@ -611,7 +611,7 @@ fn a_false_leaf_is_refused_or_can_be_read_and_sealed() {
                     for leaf in block.leaves() {
                         assert!(Transaction::decode(&leaf).is_ok(), "{leaf:?}");
                     }
-                    let mut shadow = service.leader.shadow.clone();
+                    let mut shadow = Shadow::new(service.judge.state().clone());
                     shadow.apply(&judge.commit());
                     assert_eq!(shadow.cut().1.state, judge.digest());
                 }
