@@ -359,6 +359,19 @@ fn he_may_leave_an_item_out_but_no_part_of_an_atomic_order() {
 }
 
 #[test]
+fn an_atomic_decision_ends_no_hold_beside_one_that_has_ended() {
+    let mut service = Service::new(&["south"]);
+    service.ask(NORTH, send(&[held("a", 60_000), held("b", 60_000)]));
+    service.ask(SOUTH, decide(true, &["a"], false));
+    let unsigned = looked_up(&service.leader, decide(true, &["a", "b"], true));
+    let (block, replies) = service.commit(&[unsigned]);
+    assert_eq!(
+        (block.count, fates(&replies[0])[1]),
+        (0, Fate::Refused(Reason::GroupFailed))
+    );
+}
+
+#[test]
 fn a_late_decision_expires_its_hold_outside_the_order() {
     let mut service = Service::new(&[]);
     service.ask(NORTH, send(&[held("long", 60_000), held("brief", 1)]));
