@@ -6,7 +6,7 @@ An intruder sent an account whose currency had 255 bytes. Each keeper synced the
 
 **Cause.** Only requests were held to the limits, and not leaves. And a block was executed beside the check of its orders, so an unsigned leaf reached the executor.
 
-**Fix.** An account's leaf is read by the same limits as a request, which no release has changed. A block's orders are checked before any of it is executed. Payments and cancellations are held to their limits there too: a leaf of a bank that need not sign could have text that no reader decodes.
+**Fix.** An account's leaf is read by the same limits as a request, which no release has changed. A block's orders are checked before any of it is executed. Payments and cancellations are held to their limits too: a leaf of a bank that need not sign could have text that no reader decodes.
 
 **Cost.** A large block is now executed after its signatures are checked, and no longer beside that. Each payment's text is also checked once more. Neither has been timed.
 

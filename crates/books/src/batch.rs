@@ -47,6 +47,7 @@ impl Layout {
     }
 }
 
+const OUTSIDE_THE_LIMITS: Malformed = Malformed("a request is outside the limits");
 const NO_ID: &str = "is missing; give every payment an id, or the request a channel and a sequence";
 
 /// A valid request of 1 to [`MAX_ITEMS`] payments. Cloning is cheap.
@@ -340,6 +341,12 @@ impl<'a> RequestOrigin<'a> {
         out.extend_from_slice(&self.sequence.to_le_bytes());
     }
 
+    #[inline]
+    pub fn check_limits(&self) -> Result<(), Malformed> {
+        let is_short = wire::text(self.channel)?.len() <= limits::MAX_NAME_BYTES;
+        is_short.then_some(()).ok_or(OUTSIDE_THE_LIMITS)
+    }
+
     fn encoded_len(&self) -> usize {
         1 + self.bank.len() + 1 + self.channel.len() + 8
     }
@@ -407,6 +414,17 @@ impl<'a> Order<'a> {
         out.put_short(self.currency);
         out.extend_from_slice(&self.amount.to_le_bytes());
         out.put_medium(self.reference);
+    }
+
+    /// Refuses what no request may hold. No reader could decode a page with its leaf.
+    #[inline]
+    pub fn check_limits(&self) -> Result<(), Malformed> {
+        let plain = self.as_text()?;
+        let checked = match self.parts.is_empty() {
+            true => plain.check(),
+            false => (self.parts.decode().add_to(plain.to_payment())?.borrowed()).check(),
+        };
+        checked.map_err(|_| OUTSIDE_THE_LIMITS)
     }
 
     /// Without its `parts`.

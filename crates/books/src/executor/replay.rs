@@ -22,6 +22,7 @@ use crate::effects::Effects;
 use crate::orders;
 use crate::outcome::{Outcome, Reason};
 use crate::payment::Group;
+use crate::payment_id::PaymentId;
 use crate::record::{
     self, AccountRecord, BankId, ChangeRecord, EmptyRequestRecord, PaymentRecord,
     RecordedAccountChange,
@@ -191,11 +192,15 @@ impl<'a> Prepared<'a> {
                 None | Some(ReplayStep::Closing) => self.steps.push(ReplayStep::Closing),
                 _ => return Err(Malformed("a closing does not begin its block")),
             },
-            (Kind::Cancellation, body) => self.steps.push(ReplayStep::Request {
-                origin: RequestOrigin::of_bank(BankId::read(body)?.bank),
-                digest: Hash::default(),
-                count: 0,
-            }),
+            (Kind::Cancellation, body) => {
+                let BankId { bank, id } = BankId::read(body)?;
+                PaymentId::from_stored(id)?;
+                self.steps.push(ReplayStep::Request {
+                    origin: RequestOrigin::of_bank(bank),
+                    digest: Hash::default(),
+                    count: 0,
+                });
+            }
             (kind @ Kind::HoldEnding, body) => {
                 let record = PaymentRecord::read(kind, body)?;
                 let held_at = record.held_at.expect("an ending has one");
@@ -203,6 +208,7 @@ impl<'a> Prepared<'a> {
             }
             (Kind::EmptyRequest, body) => {
                 let EmptyRequestRecord { origin, digest } = EmptyRequestRecord::read(body)?;
+                origin.check_limits()?;
                 self.end_request(origin, (seqno, digest), 0);
             }
             (Kind::Account, body) => {
@@ -247,7 +253,11 @@ impl<'a> Prepared<'a> {
         seqno: Seqno,
         record: PaymentRecord<'a>,
     ) -> Result<(), Malformed> {
-        if record.order.amount == 0 && books.state.format < Format::V5 {
+        // Earlier formats promise nothing against a false leader, and their history need not pay for this.
+        if books.state.format >= Format::V5 {
+            record.origin.check_limits()?;
+            record.order.check_limits()?;
+        } else if record.order.amount == 0 {
             return Err(Malformed("a leaf is of a later format than the ledger"));
         }
         let (origin, bank, start) = *self.request.get_or_insert_with(|| {

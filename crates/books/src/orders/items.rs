@@ -6,12 +6,10 @@ use kedge_trust::leaf::Kind;
 use kedge_trust::{Hash, Seed};
 
 use crate::batch::{Order as Sent, RequestOrigin};
-use crate::limits;
 use crate::outcome::Outcome;
-use crate::payment_id::PaymentId;
 use crate::record::{self, BankId, EmptyRequestRecord, PaymentRecord};
 use crate::request::Request;
-use crate::wire::{self, Malformed, Put};
+use crate::wire::{Malformed, Put};
 
 #[derive(Clone, Copy)]
 pub(super) enum Item<'a> {
@@ -66,32 +64,6 @@ impl<'a> Item<'a> {
             Self::Decision(decider, ..) => Some(decider),
             Self::Account(_) => None,
         }
-    }
-
-    /// Refuses what no request may hold. Its bank could have signed it all the same, and then no
-    /// reader could decode the page with its leaf.
-    pub fn check_limits(&self) -> Result<(), String> {
-        let check = |origin: &RequestOrigin<'_>, sent: Option<&Sent<'_>>| {
-            let channel = wire::text(origin.channel)?;
-            let turn = (origin.has_channel()).then(|| limits::check_name("channel", channel));
-            let payment = match sent {
-                None => Ok(()),
-                Some(sent) if sent.parts.is_empty() => sent.as_text()?.check(),
-                Some(sent) => {
-                    let whole = sent.parts.decode().add_to(sent.as_text()?.to_payment())?;
-                    whole.borrowed().check()
-                }
-            };
-            Ok::<_, Malformed>(turn.unwrap_or(Ok(())).and(payment))
-        };
-        let checked = match self {
-            Self::Payment(origin, sent) => check(origin, Some(sent)),
-            Self::Turn(origin, _) => check(origin, None),
-            Self::Cancellation(name) => PaymentId::from_stored(name.id).map(|_| Ok(())),
-            // A decision repeats its hold, and an account is checked as it is read.
-            Self::Decision(..) | Self::Account(_) => return Ok(()),
-        };
-        (checked.map_err(|why| why.to_string())?).map_err(|why| format!("a request's {why}"))
     }
 
     /// Replaces the content of `out`.

@@ -164,8 +164,8 @@ impl<'a> Recorded<'a> {
         } else if signed.order.is_atomic && !self.omitted.is_empty() && !is_only_a_turn {
             Err("part of an atomic order is left out".into())
         } else {
-            (self.place_items()).ok_or_else(|| OrderFault::OtherItems.to_string())?;
-            self.items.iter().try_for_each(|(_, it)| it.check_limits())
+            let placed = self.place_items().map(drop);
+            placed.ok_or_else(|| OrderFault::OtherItems.to_string())
         }
     }
 }
@@ -209,7 +209,6 @@ pub(crate) fn check(
     let orders = orders_in(block, |leaf, next| {
         let (kind, items) = (leaf::kind(leaf), Item::in_leaf(leaf));
         let [own, turn] = items.map_err(|why| why.to_string())?;
-        own.or(turn).as_ref().map_or(Ok(()), Item::check_limits)?;
         let (bank, before) = (
             own.or(turn).and_then(|it| it.bank()),
             std::mem::replace(&mut last, kind),
