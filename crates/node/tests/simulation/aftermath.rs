@@ -112,8 +112,10 @@ impl World {
         self.banks.wind_down();
         self.expect("no request is in doubt", |world| world.banks.is_idle());
         let replicas = self.until_whole();
-        if self.banks.dealers.has_dealt() {
-            self.run_for(LONGEST_HOLD + SECOND);
+        if let Some(dealt) = self.banks.dealers.last_dealt() {
+            // A ledger that is ahead of the clocks goes at half speed.
+            let slowness = if dealt > self.true_time() { 2 } else { 1 };
+            self.run_for(slowness * LONGEST_HOLD + SECOND);
         }
         let mut balances = BTreeMap::new();
         for place in replicas.iter().copied() {

@@ -52,8 +52,10 @@ impl Dealers {
         }
     }
 
-    pub fn has_dealt(&self) -> bool {
-        !self.deals.is_empty()
+    /// The latest time of any answer.
+    pub fn last_dealt(&self) -> Option<kedge_trust::Time> {
+        let told = self.deals.iter().flat_map(|deal| &deal.told);
+        told.filter_map(|(_, place)| place.time).max()
     }
 
     pub fn is_idle(&self) -> bool {

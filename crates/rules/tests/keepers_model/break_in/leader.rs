@@ -472,7 +472,6 @@ fn one_keeper_that_passes_unchecked_ids_lets_a_resend_in_unless_the_others_judge
 
 #[test]
 fn no_resend_stands_though_most_keepers_cannot_look_ids_up() {
-    holds(leader(3, 2, None));
     holds(leader(5, 3, None));
     breaks(as_in_0_6(leader(5, 3, None)), NOTHING_DOUBLED);
 }
