@@ -162,8 +162,9 @@ impl Replica {
     ///
     /// A keeper may hold a question for a second. A node that was cut off as the leader fell silent would
     /// pass for one that reaches the keepers, and get a seat. So in an outage only a recent answer counts.
+    /// A leader whose followers have gone dark is in one, although it has yet to give them up.
     pub(crate) fn links(&self) -> BTreeMap<ReplicaId, Contact> {
-        let (is_led, signs) = (self.was_led_within(LED_WITHIN), self.signs());
+        let (is_led, signs) = (self.hears_leader_and_majority(), self.signs());
         let is_fresh = |id: &_| (signs.links[id].ended).is_some_and(|it| it.elapsed() < FRESH_FOR);
         let mut links = signs.links();
         links.retain(|id, contact| is_led || *contact != Contact::Works || is_fresh(id));
