@@ -14,6 +14,8 @@
 
 **Fix.** It [makes the opening, the certificate and the lineage again](../decisions/keepers-remake-an-opening.md), and records only the same bytes. It takes a log only from sources that have signed a report.
 
+**Elsewhere.** A delivered succession was compared with its certificate only by key, so he could hand over another certificate after the record. And any list of keepers that he added to the lineage named donors of a log. A keeper now goes on under the signed certificate, and refuses a lineage whose last list is not the successor's.
+
 **Cost.** One more execution of the opening block on each keeper. No format or message changes.
 
-**Test.** `by_falling_silent_he_drops_no_payment_lists_no_node_and_gets_no_rival_successor`, with the successors of `crates/kedge/tests/e2e/scenarios/doctored/keepers/openings.rs`.
+**Tests.** `crates/kedge/tests/e2e/scenarios/doctored/keepers/openings.rs`, whose successors `by_falling_silent_he_drops_no_payment_lists_no_node_and_gets_no_rival_successor` tries. `field/upgrades/test_earlier_minters.py` has those of 0.6.0.

@@ -14,7 +14,7 @@ use kedge_protocol::Refusal;
 use kedge_restore::FirstSegment;
 use kedge_store::{FileSource, Sealed, SegmentFile, SegmentName, Tail};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Endorsement, Lineage, Term};
+use kedge_trust::{Anchor, Code, Endorsement, Lineage, Term};
 use tokio::time::timeout;
 
 use super::recording::EndedEpoch;
@@ -31,7 +31,7 @@ impl Keeper {
     pub(in crate::keeper) async fn go_on(&self, lineage: Lineage) -> Result<(), Refusal> {
         let successor = Anchor::from_pem(lineage.certificate.as_bytes())?;
         // Before the state is taken out of the ledger for it.
-        shares::part_to_note(&lineage)?;
+        check_last_list(&shares::part_to_note(&lineage)?, &successor)?;
         let keeper = self.this.upgrade().expect("the caller holds it");
         let work = async move {
             let mut slot = timeout(PATIENCE, keeper.recovering.ended.lock()).await.ok();
@@ -99,6 +99,19 @@ impl Keeper {
         let unfit = |why: &_| tracing::warn!("the successor is restored from files: {why}");
         stored.inspect_err(unfit).ok().map(|()| ended)
     }
+}
+
+/// A keeper copies its log from those on the last list that it has noted. A verifier skips a list that
+/// names some earlier identity, so anyone could have added one.
+fn check_last_list(noted: &Lineage, successor: &Anchor) -> Result<(), Refusal> {
+    let own = noted.since(successor.fingerprint()).unwrap_or_default();
+    let last = noted.keeper_lists.last().map(|it| &it.statement);
+    let is_sound = successor.keepers().is_none()
+        || own
+            .check_kept(successor, None)
+            .is_ok_and(|it| Some(&it) == last);
+    let why = "the last list of keepers in that lineage is not its successor's";
+    (is_sound.then_some(())).ok_or_else(|| Refusal::new(Code::BadRequest, why))
 }
 
 /// The keeper's `own` log up to where `link` ends it, and the opening that follows, as `source` has

@@ -171,13 +171,14 @@ impl Keeper {
     }
 
     /// Goes on under the identity to which `lineage` leads, if the keepers have signed each step.
-    pub(super) async fn take_succession(&self, lineage: Lineage) -> Result<(), Refusal> {
+    pub(super) async fn take_succession(&self, mut lineage: Lineage) -> Result<(), Refusal> {
         drop(self.recovering.ended.lock().await);
         let successor = Anchor::from_pem(lineage.certificate.as_bytes())?;
         if successor.fingerprint() == self.identity() {
             return Ok(());
         }
-        self.check_succession(&lineage, &successor).await?;
+        // Its key could sign another certificate, which names no epoch or other keepers.
+        lineage.certificate = self.signed_form(&lineage, &successor).await?.pem().into();
         self.go_on(lineage).await
     }
 
@@ -197,7 +198,8 @@ impl Keeper {
         .await
     }
 
-    async fn check_succession(&self, lineage: &Lineage, successor: &Anchor) -> Result<(), Refusal> {
+    /// The certificate of `successor` as the keepers have signed it.
+    async fn signed_form(&self, lineage: &Lineage, successor: &Anchor) -> Result<Anchor, Refusal> {
         let (anchor, identity) = (self.anchor.load_full(), self.identity());
         let directory = self
             .until_held(&identity)
@@ -212,24 +214,20 @@ impl Keeper {
             keepers: directory.keeper_list(&identity).cloned(),
             ..Pins::default()
         };
-        let is_signed =
-            |onward: Lineage| matches!(onward.verify(&anchor, &pins), Ok(Route::Signed(_)));
+        let verified = || match lineage.since(identity)?.verify(&anchor, &pins) {
+            Ok(Route::Signed(followed)) => Some(followed.anchor().clone()),
+            _ => None,
+        };
         // No bank follows an attested recovery by the keepers' word, but those that recorded it do.
         let stance = self.stance();
-        let mut records = stance
-            .note
-            .standing
-            .ending
-            .iter()
-            .flat_map(|it| &it.fence.record);
-        let is_recorded = records.any(|(_, recorded)| {
-            let signed = lineage.keeper_successions.last();
-            signed.is_some_and(|it| {
-                it.successor(identity, &recorded.lists_of_parent()).as_ref() == Ok(successor)
-            })
+        let ending = stance.note.standing.ending.as_ref();
+        let recorded = ending.and_then(|it| {
+            let lists = it.fence.record.as_ref()?.1.lists_of_parent();
+            let signed = lineage.keeper_succession_by(lineage.links.last()?)?;
+            signed.successor(identity, &lists).ok()
         });
-        (is_recorded || lineage.since(identity).is_some_and(is_signed))
-            .then_some(())
+        (recorded.or_else(verified))
+            .filter(|signed| signed == successor)
             .ok_or_else(|| {
                 Refusal::new(
                     Code::BadRequest,

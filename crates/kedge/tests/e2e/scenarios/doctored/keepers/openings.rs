@@ -4,7 +4,7 @@ use kedge_node::host::{KeyFolder, Vault};
 use kedge_protocol::statements::certificate_hash;
 use kedge_store::{Membership, Payload};
 use kedge_trust::{
-    BlockHeader, Epoch, Evidence, Scope, Seqno, ServiceKey, Signature, Term, Time, leaf,
+    BlockHeader, Epoch, Evidence, Lineage, Scope, Seqno, ServiceKey, Signature, Term, Time, leaf,
 };
 
 use super::*;
@@ -24,8 +24,7 @@ fn leaf_of(change: &Change) -> Vec<u8> {
 impl Intruder {
     /// Variants of a `sound` successor, which differ from it in one thing each.
     pub(super) fn doctored(&self, sound: &KeptSuccessor) -> Vec<KeptSuccessor> {
-        let folder = KeyFolder(self.cluster.replicas()[0].data.parent().unwrap().into());
-        let key = folder.get(&sound.opening.head.key.fingerprint()).unwrap();
+        let key = self.key_of(sound);
         let opening = |alter: &dyn Fn(&mut Parts)| with_opening(sound, &key, alter);
         assert!(
             opening(&|_| ()) == *sound,
@@ -86,6 +85,13 @@ impl Intruder {
         all
     }
 
+    fn key_of(&self, successor: &KeptSuccessor) -> ServiceKey {
+        let folder = KeyFolder(self.cluster.replicas()[0].data.parent().unwrap().into());
+        folder
+            .get(&successor.opening.head.key.fingerprint())
+            .unwrap()
+    }
+
     fn with_certificate(&self, sound: &KeptSuccessor, certificate: String) -> KeptSuccessor {
         let mut successor = sound.clone();
         let Signed {
@@ -135,4 +141,40 @@ fn with_opening(
     opening.entries[0].payload = Payload::Members(parts.members.into());
     opening.entries[1].payload = Payload::Block(block.into());
     successor
+}
+
+#[test]
+fn keepers_go_on_under_the_certificate_and_the_list_that_they_have_signed() {
+    let (intruder, _) = Intruder::of("");
+    let keepers = intruder.cluster.keepers();
+    let fence = |keeper, ends: &[End]| intruder.fence(keeper, None, ends).unwrap();
+    let ends = Vec::from_iter(keepers.iter().map(|one| fence(one, &[]).end().unwrap()));
+    let reports = Vec::from_iter(keepers.iter().map(|one| fence(one, &ends)));
+    let furthest = keepers.iter().zip(ends).max_by_key(|it| it.1).unwrap();
+    let sound = intruder.mint(furthest, FIVE, Vec::new());
+    let record = |keeper| intruder.ask(keeper, intruder.recording(&reports, &sound));
+    let mut lineage = sound.lineage.clone();
+    lineage.keeper_successions.push(Signed {
+        signatures: (keepers.iter().map(|it| record(it).unwrap().signature)).collect(),
+        statement: (sound.succession(BALLOT, &reports[0].word.statement.report.keepers)).unwrap(),
+    });
+
+    let mut with_his_list = lineage.clone();
+    let mut his = lineage.keeper_lists[0].clone();
+    his.statement.keepers = intruder.seats().iter().map(Into::into).collect();
+    with_his_list.keeper_lists.push(his);
+    let delivered = intruder.ask(&keepers[0], Deliver(with_his_list));
+    assert_eq!(delivered, Err(Code::BadRequest));
+
+    let head = &sound.opening.head;
+    let reissued = Lineage {
+        certificate: intruder.key_of(&sound).certificate(head.ledger, Epoch(0)),
+        ..lineage
+    };
+    assert_eq!(intruder.ask(&keepers[1], Deliver(reissued)), Ok(()));
+    let followed = eventually("it replaces its certificate", || {
+        let own = fs::read_to_string(keepers[1].data.with_file_name("service.pem")).unwrap();
+        (own != intruder.anchor.pem()).then_some(own)
+    });
+    assert_eq!(followed, sound.lineage.certificate);
 }
