@@ -1,6 +1,11 @@
 """A recovery through keepers reopens on machines that were given the archive's old place."""
 
+import shutil
+
+import pytest
+
 from rigs.disasters import destroy, lose_everything
+from rigs.failing_reads import ONCE, DiskReads
 from rigs.operators import CLEAN, await_archive, copy_live_archive, set_archive, settle
 from rigs.service import (
     KEEPERS,
@@ -88,3 +93,32 @@ def test_a_seated_survivor_that_missed_the_move_does_not_hide_it(site):
     service.kill()
     drill = kedge("rehearse", "--archive", old, "--identity", service.identity)
     expect(not drill.ok, "a refusal", drill)
+
+
+@pytest.mark.parametrize("note", ["archive-was", "archives-left"])
+def test_one_failed_read_does_not_keep_the_old_place_from_hearing_of_the_move(site, note):
+    """The old place is out of reach until a later start, so only these notes remember it."""
+    old, new = site.dir / "old", site.dir / "new"
+    service = site.service(names=["replica1"], archive=old)
+    service.pay(7)
+    await_archive(service)
+    service.stop()
+    shutil.copytree(old, new)
+    away, reads = old.rename(site.dir / "away"), DiskReads(site, service.data("replica1"))
+    # The keepers would tell the old place too.
+    for name in service.keepers:
+        set_archive(service.node(name) / "node.toml", None)
+    set_archive(service.node("replica1") / "node.toml", new)
+    if note == "archives-left":
+        service.start()
+        service.pay(1)
+        await_archive(service)
+        service.stop()
+    # A start reads the places that were left once to add to them, and once to tell them.
+    reads.begin((ONCE, int(note == "archives-left"), f"open {service.data('replica1') / note}"))
+    service.start()
+    service.pay(1)
+    await_archive(service)
+    require(within(LONG, lambda: reads.times_met() > reads.fault[1]), "the read did not fail")
+    away.rename(old)
+    expect(within(LONG, (old / "kedge-archive-moved").exists), "a note in the old place", "none")

@@ -10,7 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from rigs.identities import NEW, TWO_OPERATORS, answering, expect_shut, recover
+from rigs.failing_reads import ONCE, DiskReads
+from rigs.identities import NEW, TWO_OPERATORS, answering, bring_back, expect_shut, recover
 from rigs.operators import (
     APPROVALS,
     approve,
@@ -62,12 +63,10 @@ def test_the_way_back_ends_each_identity_that_it_leaves(site, settings, recoveri
     expect_shut(service, *THREE)
 
 
-@pytest.mark.parametrize(
-    ("settings", "recoveries"), [({}, 1), (APPROVALS, 2)], ids=["one", "approved, descendant"]
-)
-def test_an_older_office_ends_a_successor_that_it_knows_nothing_of(site, settings, recoveries):
+def end_an_unseen_successor(site, settings, recoveries, names=THREE):
+    """Its machines are off, and the archive has never shown it."""
     archive, away = site.dir / "archive", site.dir / "away"
-    service = site.service(archive=archive, **settings)
+    service = site.service(archive=archive, names=names, **settings)
     service.pay(100)
     await_archive(service)
     older, first = copy_office(service, "older"), service.status("replica1")["fingerprint"]
@@ -88,7 +87,29 @@ def test_an_older_office_ends_a_successor_that_it_knows_nothing_of(site, setting
     require(within(LONG, (archive / f"kedge-archive-ended-{first}").exists), "no notice")
     service.kill(*NEW)
     service.identity = left
+    return service, archive
+
+
+@pytest.mark.parametrize(
+    ("settings", "recoveries"), [({}, 1), (APPROVALS, 2)], ids=["one", "approved, descendant"]
+)
+def test_an_older_office_ends_a_successor_that_it_knows_nothing_of(site, settings, recoveries):
+    service, _ = end_an_unseen_successor(site, settings, recoveries)
     expect_shut(service, *THREE)
+
+
+def test_one_failed_read_does_not_end_the_watch_for_that_notice(site):
+    service, archive = end_an_unseen_successor(site, APPROVALS, 1, names=["replica1"])
+    away, reads = archive.rename(site.dir / "away"), DiskReads(site, service.data("replica1"))
+    service.lose_keepers()
+    bring_back(service, "replica1")
+    require(within(LONG, lambda: answering(service, ["replica1"])), "it did not reopen")
+    reads.begin((ONCE, 0, f"open {service.data('replica1')}/unseen"))
+    require(within(LONG, reads.times_met), "the read did not fail")
+    shutil.rmtree(archive, ignore_errors=True)
+    away.rename(archive)
+    has_stopped = within(LONG, lambda: service.status("replica1").get("state") == "recovering")
+    expect(has_stopped, "the ended identity to stop", service.status("replica1"))
 
 
 def behind_two_recoveries(site):

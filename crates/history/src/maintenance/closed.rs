@@ -56,7 +56,6 @@ impl ClosedUpload {
         let archive = history.archive().filter(|_| !history.chain().is_drill())?;
         let maintenance = Maintenance::new(&history, settings);
         maintenance.release_disk();
-        maintenance.start(&history);
         let entry_with = |seqno: Seqno| {
             let is_within = |it: &Block| it.count > 0 && it.last() <= seqno;
             let last = log.entries().rfind(|it| it.block().is_some_and(is_within));
@@ -93,6 +92,14 @@ impl ClosedUpload {
 
     /// Does a bounded part of the work. Blocks.
     pub fn step(&mut self) -> ClosedStatus {
+        if !self.archive.state().has_started
+            && let Err(why) = self.archive.maintenance.start(&self.history)
+        {
+            return ClosedStatus {
+                alarm: Some(format!("nothing is uploaded to the archive: {why}")),
+                ..ClosedStatus::default()
+            };
+        }
         let mut is_done = false;
         if self.archive.look(&self.history, Duration::ZERO) == Recognition::Recognised {
             let epoch = self.history.open().head().epoch;

@@ -56,7 +56,10 @@ enum Obtained {
 impl Worker for DiskWorker {
     fn step(&mut self, history: &History, now: Duration) -> Pace {
         if !self.maintenance.state.lock().has_started {
-            self.maintenance.start(history);
+            if let Err(why) = self.maintenance.start(history) {
+                tracing::warn!("the upkeep of the history waits: {why}");
+                return Pace::Idle;
+            }
             // A disk that owes its history is about to count, and only the note will then show it.
             if self.maintenance.state.lock().inventory.arrival != Arrival::Whole {
                 self.save(now);

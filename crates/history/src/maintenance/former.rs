@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_store::{FileSource, read_note, write_note};
+use kedge_store::{FileSource, Noted, Result, write_note};
 
 use super::{Maintenance, Pace, Worker};
 use crate::History;
@@ -15,9 +15,9 @@ use crate::History;
 /// The note that names that place. Peers may read it.
 pub const FORMER_ARCHIVE: &str = "archive-was";
 
-/// The place that a node has noted.
-pub fn former_archive(source: &dyn FileSource) -> Option<String> {
-    read_note(source, FORMER_ARCHIVE).ok().flatten()
+/// The place that a node has noted. Damage reads as none, and a failed read is an error.
+pub fn former_archive(source: &dyn FileSource) -> Result<Option<String>> {
+    Noted::read(source, FORMER_ARCHIVE).or_lost(|why| tracing::warn!("{why}"))
 }
 
 impl Maintenance {
@@ -50,7 +50,7 @@ impl Worker for Inquirer {
                 state.former_members.pop(),
             )
         };
-        if let Some(place) = heard.or_else(|| former_archive(unasked.as_deref()?)) {
+        if let Some(place) = heard.or_else(|| former_archive(unasked.as_deref()?).ok()?) {
             self.0.remember_archive(place);
         }
         Pace::Idle

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kedge_store::{
-    Archive, FileSource, Marker, Move, Moved, Result, if_sound, read_note_and_more, write_note,
+    Archive, FileSource, Marker, Move, Moved, Noted, Result, if_sound, read_note_and_more,
+    write_note,
 };
 use kedge_trust::Epoch;
 
@@ -22,8 +23,8 @@ const INTERVAL: Duration = Duration::from_secs(5);
 impl Maintenance {
     /// Notes that the archive `was` elsewhere, if it `is` not there now. The old place may be out of
     /// reach until after the next restart.
-    pub(super) fn note_move(&self, history: &History, was: Option<String>, is: &str) {
-        let (before, last) = self.places_left();
+    pub(super) fn note_move(&self, history: &History, was: Option<String>, is: &str) -> Result<()> {
+        let (before, last) = self.places_left()?;
         let mut left = before.clone();
         left.extend(was);
         left.remove(is);
@@ -34,13 +35,14 @@ impl Maintenance {
         {
             tracing::warn!("the archive's move is not noted: {error}");
         }
+        Ok(())
     }
 
-    fn places_left(&self) -> (BTreeSet<String>, Move) {
-        let noted = read_note_and_more(&*self.disk, LEFT);
-        let noted = noted.inspect_err(|error| tracing::warn!("{error}"));
-        let (places, last): (_, Option<_>) = noted.ok().flatten().unwrap_or_default();
-        (places, last.unwrap_or_default())
+    fn places_left(&self) -> Result<(BTreeSet<String>, Move)> {
+        let noted = Noted::from(read_note_and_more(&*self.disk, LEFT));
+        let noted = noted.or_lost(|error| tracing::warn!("{error}"))?;
+        let (places, last): (_, Option<_>) = noted.unwrap_or_default();
+        Ok((places, last.unwrap_or_default()))
     }
 }
 
@@ -125,7 +127,7 @@ impl Forwarder {
     /// Says whether `old` is another place than the archive, and not the same under another name.
     fn forward(&self, old: &Archive, epoch: Epoch) -> Result<bool> {
         let (archive, ledger) = (&*self.own.archive, self.own.state().inventory.owner.0);
-        let (left, last) = self.own.maintenance.places_left();
+        let (left, last) = self.own.maintenance.places_left()?;
         let note_in = |place| if_sound(Moved::read(place)).map(Option::flatten);
         // The archive may be back in a place that it once left. But a note tells of a move that this
         // node has missed if the node has never been where it points, or came here before it was made.
@@ -167,20 +169,18 @@ impl Worker for Forwarder {
         {
             tracing::debug!("the note of the archive's move is not renewed: {why}");
         }
-        let mut left = self.left.take().unwrap_or_else(|| {
-            let open = |place: String| {
-                let opened = Archive::open_marked(&place).inspect_err(|why| warn(&place, why));
-                Some((opened.ok()?, false))
-            };
-            Vec::from_iter(
-                self.own
-                    .maintenance
-                    .places_left()
-                    .0
-                    .into_iter()
-                    .filter_map(open),
-            )
-        });
+        let open = |place: String| {
+            let opened = Archive::open_marked(&place).inspect_err(|why| warn(&place, why));
+            Some((opened.ok()?, false))
+        };
+        let noted = || {
+            let places = self.own.maintenance.places_left();
+            let (places, _) = places.inspect_err(|why| tracing::warn!("{why}")).ok()?;
+            Some(Vec::from_iter(places.into_iter().filter_map(open)))
+        };
+        let Some(mut left) = self.left.take().or_else(noted) else {
+            return Pace::Idle;
+        };
         left.retain_mut(|(old, has_failed)| {
             self.forward(old, epoch).unwrap_or_else(|why| {
                 if !std::mem::replace(has_failed, true) {

@@ -15,7 +15,9 @@ use crate::History;
 const PROOF_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Maintenance {
-    pub(super) fn start(&self, history: &History) {
+    /// Fails, and writes nothing, if a note of the archive's places cannot be read. The old place would
+    /// otherwise never be told of a move, and could pass for the whole archive.
+    pub(super) fn start(&self, history: &History) -> kedge_store::Result<()> {
         let (fresh, settings) = {
             let state = self.state.lock();
             (state.inventory.clone(), state.settings)
@@ -26,9 +28,9 @@ impl Maintenance {
         let is_newcomer = note.is_none() && !(settings.counts && settings.is_first_epoch);
         let (inventory, unproved_note) = recall(history, note, fresh, settings);
         if !history.chain().is_drill() {
-            let former = former::former_archive(&**history.disk());
+            let former = former::former_archive(&**history.disk())?;
             if let Some(archive) = history.archive() {
-                self.note_move(history, former.clone(), &archive.label());
+                self.note_move(history, former.clone(), &archive.label())?;
             }
             self.state.lock().former_archive = former;
             if is_newcomer && history.archive().is_some() {
@@ -46,6 +48,7 @@ impl Maintenance {
         (state.inventory, state.has_started) = (inventory, true);
         state.unproved_note = unproved_note;
         state.learn_from_peers();
+        Ok(())
     }
 
     /// Asks the archive and the peers about a note that this disk could not prove, if there is one.

@@ -118,7 +118,8 @@ impl Replica {
             is_own: durable_state.opened == Some(identity),
             marked: self.host.marks.committed(&identity).filter(|_| is_suspect),
             links: self.known_links(),
-            former_archive: kedge_history::former_archive(&*self.host.setup.disk),
+            former_archive: kedge_history::former_archive(&*self.host.setup.disk)
+                .unwrap_or_else(|why| Some(format!("that an unread note names ({why})"))),
             ..DiskDetails::default()
         };
         if report.replaced_by.is_some() {

@@ -6,14 +6,15 @@
 //! These are only addresses to ask: what is fetched must prove itself.
 
 use kedge_books::Member;
-use kedge_store::{Disk, read_note, write_note};
+use kedge_store::{Disk, Noted, write_note};
 
 const NOTE: &str = "unseated";
 const MOST_NOTED: usize = 32;
 
-/// Damage reads as none. Blocks.
-pub fn recall(disk: &dyn Disk) -> Vec<Member> {
-    read_note(disk, NOTE).ok().flatten().unwrap_or_default()
+/// Damage reads as none, and a failed read is an error. Blocks.
+pub fn recall(disk: &dyn Disk) -> kedge_store::Result<Vec<Member>> {
+    let noted = Noted::read(disk, NOTE).or_lost(|why| tracing::warn!("{why}"))?;
+    Ok(noted.unwrap_or_default())
 }
 
 /// Adds `machines` to those of earlier recoveries, which may still have the only copy. Blocks.
@@ -21,7 +22,7 @@ pub fn remember(disk: &dyn Disk, mut machines: Vec<Member>) -> kedge_store::Resu
     if machines.is_empty() {
         return Ok(());
     }
-    let mut earlier = recall(disk);
+    let mut earlier = recall(disk)?;
     earlier.retain(|old| machines.iter().all(|new| new.key != old.key));
     machines.extend(earlier);
     machines.truncate(MOST_NOTED);

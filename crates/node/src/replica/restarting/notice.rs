@@ -10,7 +10,7 @@ use kedge_history::FORMER_ARCHIVE;
 use kedge_rules::notice::{Served, before_reopenings, merge};
 use kedge_rules::safeguards::Safeguard;
 use kedge_store::{
-    Archive, FileSource, InFile, Marker, Miss, encode_note, if_sound, read_note, write_note,
+    Archive, FileSource, InFile, Marker, Miss, Noted, encode_note, if_sound, read_note, write_note,
 };
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Fingerprint, LedgerId};
@@ -38,8 +38,14 @@ fn name_in_archive(ended: &Fingerprint) -> String {
     format!("kedge-archive-ended-{ended}")
 }
 
-pub(super) fn kept(host: &Host) -> kedge_store::Result<Vec<Served>> {
+fn kept(host: &Host) -> kedge_store::Result<Vec<Served>> {
     read_note(&*host.setup.disk, KEPT).map(Option::unwrap_or_default)
+}
+
+/// A damaged note must not keep the service from opening. An unread one is an error. Blocks.
+pub(super) fn kept_unless_damaged(host: &Host) -> kedge_store::Result<Vec<Served>> {
+    let kept = Noted::read(&*host.setup.disk, KEPT).or_lost(|why| tracing::warn!("{why}"))?;
+    Ok(kept.unwrap_or_default())
 }
 
 /// A second loss is accepted while the archive is away. If its notice took the first one's place, the
@@ -48,9 +54,7 @@ pub fn keep(host: &Host, given: Vec<Served>) -> kedge_store::Result<()> {
     if given.is_empty() {
         return Ok(());
     }
-    // A damaged note must not keep the service from opening.
-    let earlier = kept(host).inspect_err(|why| tracing::warn!("{why}"));
-    let all = merge(earlier.unwrap_or_default(), given);
+    let all = merge(kept_unless_damaged(host)?, given);
     write_note(&*host.setup.disk, KEPT, &all)
 }
 
@@ -99,7 +103,7 @@ async fn heed_notices_of_ancestors(replica: &Replica, engine: &Engine, anchor: &
     let turn = Arc::clone(&host.notice_reader).lock_owned().await;
     let ending = offload(move || {
         let (_turn, archive) = (turn, archive.for_verdict());
-        let threshold = before_reopenings(view.threshold, noted_version(&host, identity));
+        let threshold = before_reopenings(view.threshold, noted_version(&host, identity).ok()?);
         // An operator may have finished the very recovery that led here.
         let leads_elsewhere = |it: &Served| {
             let successor = it.notice.statement.successor;
@@ -142,7 +146,13 @@ async fn note_version(engine: &Engine) {
         return;
     }
     let identity = core.identity;
-    let mut noted = offload(move || noted_version(&host, identity)).await;
+    let mut noted = loop {
+        let host = host.clone();
+        match offload(move || noted_version(&host, identity)).await {
+            Ok(noted) => break noted,
+            Err(_) => sleep(RETRY).await,
+        }
+    };
     loop {
         let directory = core.directory.load_full();
         let now = directory.threshold();
@@ -169,10 +179,14 @@ async fn note_version(engine: &Engine) {
     }
 }
 
-/// Blocks.
-pub(super) fn noted_version(host: &Host, identity: Fingerprint) -> Option<Threshold> {
-    let (under, threshold): (Fingerprint, _) = read_note(&*host.setup.disk, VERSION).ok()??;
-    (under == identity).then_some(threshold)
+/// Without it, a notice from before a reopening would seem to have lapsed. So an unread one is an error. Blocks.
+pub(super) fn noted_version(
+    host: &Host,
+    identity: Fingerprint,
+) -> kedge_store::Result<Option<Threshold>> {
+    let noted = Noted::<(Fingerprint, _)>::read(&*host.setup.disk, VERSION);
+    let noted = noted.or_lost(|why| tracing::debug!("{why}"))?;
+    Ok(noted.and_then(|(under, threshold)| (under == identity).then_some(threshold)))
 }
 
 /// Says whether there is a notice. A place without this ledger's marker may be a bare mount point,
@@ -222,6 +236,11 @@ impl Replica {
         let earlier = self.host.no_notice.lock().take();
         let (Some(all), Some(view)) = (read?, self.known_operators()) else {
             return Ok(false);
+        };
+        // With no notice to judge, a restart need not wait for that note.
+        let noted = match noted {
+            Err(why) if !all.is_empty() => return Err(why.to_string()),
+            noted => noted.unwrap_or_default(),
         };
         let threshold = before_reopenings(view.threshold, noted);
         let ends = |it: &Served| it.ends(&identity, (&view.keys, &threshold));

@@ -14,13 +14,15 @@ use std::time::Duration;
 use kedge_books::Threshold;
 use kedge_rules::notice::{Line, Served, before_reopenings};
 use kedge_rules::safeguards::Safeguard;
-use kedge_store::{InFile, read_note, write_note};
+use kedge_store::{InFile, Noted, write_note};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Fingerprint};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::notice::{LONGEST_RETRY, LOOK_EVERY, MOST_READ, kept, noted_version, read};
+use super::notice::{
+    LONGEST_RETRY, LOOK_EVERY, MOST_READ, kept_unless_damaged, noted_version, read,
+};
 use crate::engine::Engine;
 use crate::host::Host;
 use crate::replica::Replica;
@@ -39,10 +41,10 @@ struct Unseen {
 }
 
 impl Unseen {
-    /// A damaged note must not keep the service from opening. Blocks.
-    fn of(host: &Host) -> Self {
-        let note = read_note(&*host.setup.disk, NOTE).inspect_err(|why| tracing::warn!("{why}"));
-        note.ok().flatten().unwrap_or_default()
+    /// A damaged note must not keep the service from opening. An unread one is an error. Blocks.
+    fn of(host: &Host) -> kedge_store::Result<Self> {
+        let note = Noted::read(&*host.setup.disk, NOTE).or_lost(|why| tracing::warn!("{why}"))?;
+        Ok(note.unwrap_or_default())
     }
 
     fn ancestors(&self, identity: Fingerprint) -> Vec<(Fingerprint, Threshold)> {
@@ -61,8 +63,8 @@ pub fn note(
     if host.setup.archive.is_none() {
         return Ok(());
     }
-    let mut unseen = Unseen::of(host);
-    let threshold = before_reopenings(threshold, noted_version(host, parent));
+    let mut unseen = Unseen::of(host)?;
+    let threshold = before_reopenings(threshold, noted_version(host, parent)?);
     unseen.parents.insert(successor, (parent, threshold));
     write_note(&*host.setup.disk, NOTE, &unseen)
 }
@@ -116,11 +118,11 @@ impl Replica {
         let ledger = running.engine.core.ledger.head.ledger;
         let is_new = self.installed.lock().contains(&identity);
         let turn = Arc::clone(&host.ancestors_reader).lock_owned().await;
-        let (outcome, rival) = offload(move || {
-            let (_turn, archive, unseen) = (turn, archive.for_verdict(), Unseen::of(&host));
+        let look = offload(move || {
+            let (_turn, archive, unseen) = (turn, archive.for_verdict(), Unseen::of(&host)?);
             let ancestors = unseen.ancestors(identity);
             if ancestors.is_empty() {
-                return (Ancestors::None, None);
+                return Ok((Ancestors::None, None));
             }
             let read = |(it, _): &(_, _)| read(&host, &archive, (ledger, *it)).ok().flatten();
             let each = Vec::from_iter(ancestors.iter().map(read));
@@ -132,9 +134,11 @@ impl Replica {
                 let leads_to = posted.iter().map(|it| it.notice.statement.successor);
                 let passed = BTreeSet::from_iter(leads_to.filter(|_| is_new));
                 // The archive may have taken long, and a successor be installed by now.
-                let mut unseen = Unseen::of(&host);
-                unseen.passed.insert(identity, passed.clone());
-                if let Err(why) = write_note(&*host.setup.disk, NOTE, &unseen) {
+                let noted = Unseen::of(&host).and_then(|mut unseen| {
+                    unseen.passed.insert(identity, passed.clone());
+                    write_note(&*host.setup.disk, NOTE, &unseen)
+                });
+                if let Err(why) = noted {
                     tracing::warn!("{why}");
                 }
                 passed
@@ -143,19 +147,18 @@ impl Replica {
                 identity,
                 ancestors: &ancestors,
                 passed: &passed,
-                kept: &kept(&host).unwrap_or_default(),
+                kept: &kept_unless_damaged(&host)?,
             };
             let rival = line.rival_in(&posted, (&view.keys, &view.threshold));
-            (
-                if is_read {
-                    Ancestors::Read
-                } else {
-                    Ancestors::Unread
-                },
-                rival,
-            )
-        })
-        .await;
+            Ok(match is_read {
+                true => (Ancestors::Read, rival),
+                false => (Ancestors::Unread, rival),
+            })
+        });
+        let (outcome, rival) = look.await.unwrap_or_else(|why: kedge_store::Error| {
+            tracing::warn!("{why}");
+            (Ancestors::Unread, None)
+        });
         if let Some(rival) = rival.filter(|_| Safeguard::UnseenIdentitiesHeedAncestors.is_kept()) {
             (self.heed(anchor, "an operator's notice in the archive", rival)).await;
         }

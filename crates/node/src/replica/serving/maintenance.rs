@@ -160,11 +160,15 @@ impl MaintenanceTask {
     async fn listen(&self, mut holders: Holders) {
         let (Shared { upkeep, index, .. }, setup) = (&*self.shared, &self.replica.host.setup);
         // After a recovery onto new machines, only nodes that do not vote hold early history.
-        let (contacts, disk) = (self.replica.contacts(), setup.disk.clone());
-        let mut former = offload(move || unseated::recall(&*disk)).await;
-        let mut is_noted = !former.is_empty();
-        former.extend(contacts);
+        let (mut former, mut is_read, mut is_noted) = (self.replica.contacts(), false, false);
         loop {
+            if !is_read {
+                let disk = setup.disk.clone();
+                if let Ok(noted) = offload(move || unseated::recall(&*disk)).await {
+                    (is_read, is_noted) = (true, !noted.is_empty());
+                    former.splice(..0, noted);
+                }
+            }
             self.watch_the_time((setup.clock)());
             let is_complete = upkeep.status().coverage == Coverage::Complete;
             if is_complete {
