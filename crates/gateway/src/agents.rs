@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use chrono::NaiveDate;
 use kedge_books::limits::{MAX_ATTACHMENT_BYTES, MAX_NAME_BYTES, check_name};
 use kedge_client::{Attachment, Hold, Payment, PaymentId, PaymentName};
 use kedge_iso20022::{
@@ -27,6 +28,7 @@ pub struct Agents {
     /// No list is empty, and each is of one bank.
     routes: HashMap<String, Vec<Route>>,
     banks_by_account: HashMap<String, String>,
+    names_by_account: HashMap<String, Vec<String>>,
 }
 
 impl Agents {
@@ -51,15 +53,22 @@ impl Agents {
                 "{agent:?} or its account is listed under two banks"
             ));
         }
+        let names = self.names_by_account.entry(route.account.clone());
+        names.or_default().push(main_office(agent).into());
         routes.push(route);
         Ok(())
     }
 
-    /// The payment to send for `transfer`, if it may be sent now.
-    pub fn payment(&self, names: &Names, transfer: &Transfer) -> Result<Payment, Fault> {
+    /// The payment to send for `transfer`, if it may be sent now. `open_day` is from [`crate::open_day`].
+    pub fn payment(
+        &self,
+        names: &Names,
+        transfer: &Transfer,
+        open_day: Option<NaiveDate>,
+    ) -> Result<Payment, Fault> {
         let terms = transfer.terms.as_ref().map_err(Fault::clone)?;
         let mut payment = self.movement(names, transfer)?;
-        terms::apply(terms, transfer, self, &mut payment)?;
+        terms::apply(terms, transfer, self, open_day, &mut payment)?;
         Ok(payment)
     }
 
@@ -89,6 +98,12 @@ impl Agents {
 
     pub(crate) fn bank(&self, agent: &Agent) -> Result<&str, Fault> {
         Ok(&self.routes(agent)?[0][0].bank)
+    }
+
+    /// All the names that lead to the agent's account.
+    pub(crate) fn names_beside(&self, agent: &Agent, currency: &str) -> &[String] {
+        let route = self.route(agent, currency).ok();
+        (route.and_then(|it| self.names_by_account.get(&it.account))).map_or(&[], Vec::as_slice)
     }
 
     pub(crate) fn owner(&self, account: &str) -> Option<&str> {

@@ -7,14 +7,17 @@
 use futures::future::join_all;
 use kedge_books::Reason;
 use kedge_client::wire::{PaymentResult, PaymentStatus};
-use kedge_client::{Decision, PaymentId, StandIn, Transaction};
+use kedge_client::{Decision, Payment, PaymentId, StandIn, Transaction};
 use kedge_iso20022::status::{Status, Told};
-use kedge_iso20022::{Amount, Body, Fault, Item, Names, Objection, Paid, Query, Transfer, Verdict};
+use kedge_iso20022::{
+    Amount, Body, Fault, Item, Likeness, Names, Objection, Paid, Query, Transfer, Verdict,
+};
 use kedge_trust::Seqno;
 
 use crate::agents::{id_of, id_of_key};
 use crate::bars::Bars;
 use crate::inbox::attached;
+use crate::repeats::{twins, unclear};
 use crate::unanswered::Unanswered;
 use crate::{Gateway, reasons, terms};
 
@@ -28,6 +31,8 @@ pub(crate) enum Answer {
 /// Why there is no result from the ledger.
 pub(crate) enum Failure {
     Fault(Fault),
+    /// It may be a payment that the ledger has, or another.
+    Unclear(Fault),
     Unanswered(Unanswered),
 }
 
@@ -56,7 +61,9 @@ impl Gateway {
     pub(crate) async fn answer(&self, body: &Body) -> Answer {
         let (told, is_whole) = match body {
             Body::Transfers(all) => {
-                let (mut told, is_whole) = each(all, Status::Rejected, |it| self.pay(it)).await;
+                let mut twins = twins(all).into_iter();
+                let pay = |it| self.pay(it, twins.next() == Some(true));
+                let (mut told, is_whole) = each(all, Status::Rejected, pay).await;
                 (all.iter().zip(&mut told)).for_each(name_the_deadline);
                 (told, is_whole)
             }
@@ -70,19 +77,25 @@ impl Gateway {
         Answer::Statuses(told, is_whole)
     }
 
-    async fn pay(&self, item: &Item<Transfer>) -> Done {
-        let payment = (item.content.as_ref().map_err(Fault::clone))
-            .and_then(|it| self.agents.payment(&item.names, it));
+    async fn pay(&self, item: &Item<Transfer>, is_twin: bool) -> Done {
+        if is_twin {
+            return Err(Failure::Unclear(unclear("RtrId")));
+        }
+        let payment = self.payment_for(item).await?;
         // One whose own ids cannot be read can settle in no message.
         let key = item.names.key.as_ref().filter(|_| item.spelling.is_some());
         let Some(id) = key.map(|key| id_of(&item.names, key)) else {
             return Err(payment.expect_err("a sound one has its ids").into());
         };
+        if let Some((id, earlier)) = self.under_another_name(item, id).await? {
+            let used = reasons::fault(Reason::IdConflict);
+            return self
+                .beside(item, id, &earlier, payment.err().unwrap_or(used))
+                .await;
+        }
         let bars = Bars::of(item);
-        let [anywhere, between] = bars.both();
-        self.client
-            .restore_rejections(&[id, anywhere, between])
-            .await?;
+        let noted = Vec::from_iter(bars.all().into_iter().chain([id]));
+        self.client.restore_rejections(&noted).await?;
         let is_barred = bars.are_set(&self.client).await?;
         let fault = match payment {
             Ok(_) if is_barred => reasons::fault(Reason::IdConflict),
@@ -106,15 +119,55 @@ impl Gateway {
                 .ok_or_else(|| fault.clone())?,
             false => self.use_up(id).await?,
         };
-        let result = PaymentResult::of(&earlier).ok_or_else(|| fault.clone())?;
-        let Some(bar) = Bars::against(item, earlier.payment()).filter(|_| !StandIn::is(&earlier))
-        else {
-            return self.of_own(id, result).await;
+        self.beside(item, id, &earlier, fault).await
+    }
+
+    /// The payment to send, or why there is none.
+    async fn payment_for(
+        &self,
+        item: &Item<Transfer>,
+    ) -> Result<Result<Payment, Fault>, Unanswered> {
+        let transfer = match &item.content {
+            Ok(transfer) => transfer,
+            Err(fault) => return Ok(Err(fault.clone())),
         };
-        if !has_failed(result) {
-            self.client.note_bars(vec![(None, bar)]).await?;
+        let open_day = match terms::is_dated_ahead(item) {
+            true => terms::open_day(&self.client).await?,
+            false => None,
+        };
+        let payment = self.agents.payment(&item.names, transfer, open_day);
+        let returned = payment.as_ref().ok().and_then(|it| it.returns.as_deref());
+        if let Some((said, name)) = transfer.original.as_ref().zip(returned)
+            && let Some(found) = self.client.payment_of(&name.bank, name.id).await?
+            && let Some(element) = as_named(&found).and_then(|it| said.contradiction(&it))
+        {
+            return Ok(Err(Fault::new("AM09", of_another(element).text)));
         }
-        Err(fault.into())
+        Ok(payment)
+    }
+
+    /// The answer for `item`, whose `id` is used by `earlier`. If that is another's, it is `fault`.
+    async fn beside(
+        &self,
+        item: &Item<Transfer>,
+        id: PaymentId,
+        earlier: &Transaction,
+        fault: Fault,
+    ) -> Done {
+        let result = PaymentResult::of(earlier).ok_or_else(|| fault.clone())?;
+        match self.likeness(item, earlier).await? {
+            Likeness::Unclear(element) if !has_failed(result) => {
+                Err(Failure::Unclear(unclear(&element)))
+            }
+            Likeness::Same | Likeness::Unclear(_) => self.of_own(id, result).await,
+            Likeness::Other => {
+                if let Some(first) = earlier.payment().filter(|_| !has_failed(result)) {
+                    let bars = Bars::against(item, first).map(|it| (None, it));
+                    self.client.note_bars(bars.into()).await?;
+                }
+                Err(fault.into())
+            }
+        }
     }
 
     /// An announcement shares its UETR with the cover that pays, so it must leave that free.
@@ -122,10 +175,15 @@ impl Gateway {
         let key = item.names.key.as_ref().ok_or_else(|| why.clone())?;
         let id = id_of(&item.names, key);
         // It may have been paid under another header, or by an earlier release.
-        let is_this = |it: &Transaction| Bars::against(item, it.payment()).is_none();
-        let found = self.client.payment(id).await?.filter(is_this);
-        let result = found.as_ref().and_then(PaymentResult::of);
-        self.of_own(id, result.ok_or_else(|| why.clone())?).await
+        let found = match self.under_another_name(item, id).await? {
+            None => self.client.payment(id).await?.map(|it| (id, it)),
+            found => found,
+        };
+        let (id, found) = found.ok_or_else(|| why.clone())?;
+        if StandIn::is(&found) || self.likeness(item, &found).await? == Likeness::Other {
+            return Err(why.clone().into());
+        }
+        self.beside(item, id, &found, why.clone()).await
     }
 
     /// The answer for this bank's payment. A stand-in's deadline was not the transfer's.
@@ -179,7 +237,7 @@ impl Gateway {
             && !has_failed(result)
             && let Some(element) = query.about.doubt(names, &paid)
         {
-            return Err(of_another(element));
+            return Err(of_another(element).into());
         }
         self.of_own(id, result).await
     }
@@ -197,7 +255,7 @@ impl Gateway {
         let hold = found.as_ref().and_then(as_named);
         let hold = hold.ok_or_else(|| reasons::fault(Reason::UnknownHold))?;
         if let Some(element) = verdict.about.contradiction(names, &hold) {
-            return Err(of_another(element));
+            return Err(of_another(element).into());
         }
         if let Some((hold, why)) = found.as_ref().zip(verdict.objection.as_ref()) {
             self.send_objection(hold, why).await?;
@@ -215,16 +273,18 @@ pub(crate) fn as_named(found: &Transaction) -> Option<Paid> {
     };
     let (names, transfer) = attached(paid).map(|it| (it.names, it.content.ok())).unzip();
     let terms = transfer.flatten().and_then(|it| it.terms.ok());
+    let terms = terms.unwrap_or_default();
     Some(Paid {
         names: names.unwrap_or_else(by_the_api),
         amount: Amount::new(paid.amount, &paid.currency).ok(),
-        parties: terms.unwrap_or_default().parties,
+        day: terms.day,
+        parties: terms.parties,
     })
 }
 
-pub(crate) fn of_another(element: &str) -> Failure {
+pub(crate) fn of_another(element: &str) -> Fault {
     let text = format!("OrgnlUETR is that of a payment with another {element}");
-    Fault::new("AM05", text).into()
+    Fault::new("AM05", text)
 }
 
 fn name_the_deadline((item, told): (&Item<Transfer>, &mut Told)) {
@@ -246,7 +306,7 @@ fn has_failed(result: PaymentResult) -> bool {
 async fn each<'a, T, F: Future<Output = Done>>(
     items: &'a [Item<T>],
     faulty: fn(Fault) -> Status,
-    act: impl Fn(&'a Item<T>) -> F,
+    act: impl FnMut(&'a Item<T>) -> F,
 ) -> (Vec<Told>, bool) {
     let all = join_all(items.iter().map(act)).await;
     let is_whole = !all
@@ -257,6 +317,7 @@ async fn each<'a, T, F: Future<Output = Done>>(
         let status = match done {
             Ok((result, objection)) => return reasons::told(names, result, objection),
             Err(Failure::Fault(fault)) => faulty(fault),
+            Err(Failure::Unclear(why)) => Status::Untold(why),
             Err(Failure::Unanswered(why)) => Status::Untold(why.in_doubt().0),
         };
         Told {

@@ -8,9 +8,9 @@
 
 use kedge_books::RecordedPayment;
 use kedge_client::{Client, Error, PaymentId};
-use kedge_iso20022::{Item, Transfer};
+use kedge_iso20022::{Item, Likeness, Transfer};
 
-use crate::agents::hashed;
+use crate::agents::{Agents, hashed};
 use crate::inbox::attached;
 
 /// The ids that can bar one transfer.
@@ -20,6 +20,8 @@ pub struct Bars {
     anywhere: PaymentId,
     /// For that element between its agents, which the group's header may give.
     between: PaymentId,
+    /// For what it means, however it is spelt. Gateways of 0.6.0 know only the other two.
+    meant: PaymentId,
 }
 
 impl Bars {
@@ -31,27 +33,34 @@ impl Bars {
         Self {
             anywhere: bar(spelling),
             between: bar(&format!("{spelling}\u{1}{}", agents.join("\u{1}"))),
+            meant: bar(&item.meaning.gist()),
         }
     }
 
-    pub fn both(self) -> [PaymentId; 2] {
-        [self.anywhere, self.between]
+    pub fn all(self) -> [PaymentId; 3] {
+        [self.anywhere, self.between, self.meant]
     }
 
-    /// The widest of `item`'s that lets `first` through, which is the payment that has the UETR.
-    /// `None` if they are the same transfer.
-    pub fn against(item: &Item<Transfer>, first: Option<&RecordedPayment>) -> Option<PaymentId> {
+    /// Those that keep `item` out if it is not `first`, the payment that has its UETR.
+    pub fn if_other(item: &Item<Transfer>, first: &RecordedPayment) -> Vec<PaymentId> {
+        match Agents::default().likeness(item, first, None) {
+            Likeness::Other => Self::against(item, first).into(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// The widest of `item`'s that let `first` through, which is another transfer.
+    pub(crate) fn against(item: &Item<Transfer>, first: &RecordedPayment) -> [PaymentId; 2] {
         let own = Self::of(item);
-        match first.and_then(attached) {
-            Some(first) if item.repeats(&first) => None,
-            Some(first) if Self::of(&first).anywhere == own.anywhere => Some(own.between),
-            _ => Some(own.anywhere),
+        match attached(first).is_some_and(|first| first.spelling == item.spelling) {
+            true => [own.between, own.meant],
+            false => [own.anywhere, own.meant],
         }
     }
 
-    /// Whether the ledger has either.
+    /// Whether the ledger has any.
     pub(crate) async fn are_set(self, client: &Client) -> Result<bool, Error> {
-        let found = client.payments(&self.both()).await?;
+        let found = client.payments(&self.all()).await?;
         Ok(found.iter().any(Option::is_some))
     }
 }

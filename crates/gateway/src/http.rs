@@ -71,7 +71,7 @@ async fn message(State(gateway): State<Arc<Gateway>>, body: Body) -> Response {
             status::write_delivery(&mut out, &new_header(), &message.names, seqno.0);
             true
         }
-        Answer::Delivery(Err(Failure::Fault(fault))) => {
+        Answer::Delivery(Err(Failure::Fault(fault) | Failure::Unclear(fault))) => {
             return refusal(StatusCode::BAD_REQUEST, &message.names, &fault);
         }
         Answer::Delivery(Err(Failure::Unanswered(why))) => {
@@ -125,7 +125,7 @@ async fn inbox(
     };
     let page = match kinds {
         Kinds::Payments => gateway.recalls(&which).await,
-        _ => (gateway.inbox(&which).await).map_err(Unanswered::from),
+        _ => gateway.inbox(&which).await,
     };
     match page {
         Ok(page) => xml(StatusCode::OK, page),

@@ -5,7 +5,6 @@
 
 use std::collections::HashSet;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use kedge_books::{Outcome, RecordedPayment};
 use kedge_client::wire::{Kinds, Page, PageParameters, PaymentResult};
 use kedge_client::{Error, PaymentId, Transaction};
@@ -13,14 +12,26 @@ use kedge_iso20022::cash::{Account, Entry};
 use kedge_iso20022::{
     Fault, Item, Key, Names, Objection, Single, Transfer, Writer, read_single, status,
 };
-use kedge_trust::{Code, Seqno};
+use kedge_trust::Code;
 
+use crate::answer::as_named;
 use crate::parts::may_return;
-use crate::{Gateway, IN_FLIGHT, new_header, reasons};
+use crate::unanswered::Unanswered;
+use crate::{Gateway, new_header, reasons};
+
+/// What other payments say about an item.
+#[derive(Default)]
+struct Context {
+    objection: Option<Objection>,
+    /// The payment of this bank's that it returns, if only an earlier part names that in the ledger.
+    later_part_of: Option<PaymentId>,
+    /// Whether its pacs.004 says something of the original that the ledger does not bear out.
+    misstates: bool,
+}
 
 impl Gateway {
     /// A page of settled payments that were never held, or of holds and their endings.
-    pub(crate) async fn inbox(&self, which: &PageParameters) -> Result<String, Error> {
+    pub(crate) async fn inbox(&self, which: &PageParameters) -> Result<String, Unanswered> {
         let bank = self.client.bank().await?;
         let page = self.client.page(which).await?;
         let payments = page.transactions.iter().filter_map(Transaction::payment);
@@ -33,13 +44,11 @@ impl Gateway {
                 own.insert(account);
             }
         }
-        // A reason that cannot be read holds up no page.
-        let objections = Vec::from_iter(page.transactions.iter().map(|it| self.objection(it)));
-        let objections = stream::iter(objections).buffered(IN_FLIGHT).try_collect();
-        let objections: Vec<_> = objections.await.unwrap_or_default();
-        let parts = self.later_parts(bank, &page).await;
-        let mut out = open_page(&page);
-        for (at, transaction) in page.transactions.iter().enumerate() {
+        let reads = Vec::from_iter(page.transactions.iter().map(|it| self.context(bank, it)));
+        let (start, contexts) = self.as_far_as_read(which, &page, reads).await?;
+        let page = start.as_ref().unwrap_or(&page);
+        let mut out = open_page(page);
+        for (transaction, context) in page.transactions.iter().zip(contexts) {
             let Some(payment) = transaction.payment() else {
                 continue;
             };
@@ -56,36 +65,41 @@ impl Gateway {
                 None => is_incoming && matches!(payment.outcome, Outcome::Settled | Outcome::Held),
             };
             if is_shown {
-                let objection = objections.get(at).cloned().flatten();
-                let is_later_part = parts.contains(&transaction.seqno);
-                self.item(&mut out, transaction, payment, objection, is_later_part);
+                self.item(&mut out, transaction, payment, context);
             }
         }
         out.close("Inbox");
         Ok(out.take())
     }
 
-    /// Those returns on `page` that the ledger has not checked against their originals, since an earlier
-    /// part names those, and that fit a payment of this bank's.
-    async fn later_parts(&self, bank: &str, page: &Page) -> HashSet<Seqno> {
-        let said = |transaction: &Transaction| {
-            let paid = transaction.payment()?;
-            paid.group.filter(|_| paid.returns.is_none())?;
-            let Item { names, content, .. } = attached(paid)?;
-            let said = self.agents.movement(&names, &content.ok()?).ok()?;
-            let original = said.returns.as_ref().filter(|it| it.bank == bank)?.id;
-            Some((original, (transaction.seqno, said)))
+    async fn context(&self, bank: &str, transaction: &Transaction) -> Result<Context, Unanswered> {
+        let mut context = Context {
+            objection: self.objection(transaction).await?,
+            ..Context::default()
         };
-        let (ids, parts): (Vec<_>, Vec<_>) = page.transactions.iter().filter_map(said).unzip();
-        // If they cannot be read, each part is still shown, as a camt.054.
-        let originals = self.client.payments(&ids).await.unwrap_or_default();
-        let fitting = parts
-            .into_iter()
-            .zip(originals)
-            .filter_map(|((seqno, said), original)| {
-                may_return(&said, original?.payment()?).then_some(seqno)
+        let to_check = || {
+            let paid = (transaction.payment()).filter(|it| it.outcome == Outcome::Settled)?;
+            let is_named = paid.returns.is_some();
+            let Item { names, content, .. } =
+                attached(Some(paid).filter(|it| is_named || it.group.is_some())?)?;
+            let transfer = content
+                .ok()
+                .filter(|it| !is_named || it.original.is_some())?;
+            let said = self.agents.movement(&names, &transfer).ok()?;
+            let id = said.returns.as_ref().filter(|it| it.bank == bank)?.id;
+            Some((id, said, transfer.original, is_named))
+        };
+        if let Some((id, said, about, is_named)) = to_check() {
+            let found = self.client.payment(id).await?;
+            let original = found.as_ref().and_then(Transaction::payment);
+            let fits = original.is_some_and(|it| may_return(&said, it));
+            context.later_part_of = Some(id).filter(|_| fits && !is_named);
+            context.misstates = about.is_some_and(|about| {
+                (found.as_ref().and_then(as_named))
+                    .is_none_or(|it| about.contradiction(&it).is_some())
             });
-        fitting.collect()
+        }
+        Ok(context)
     }
 
     /// By the ledger, since the file of agents may lack an account. A bank can read only its own.
@@ -101,8 +115,7 @@ impl Gateway {
         out: &mut Writer,
         transaction: &Transaction,
         payment: &RecordedPayment,
-        objection: Option<Objection>,
-        is_later_part: bool,
+        context: Context,
     ) {
         open_item(out, transaction, payment, payment.outcome.status());
         let key = |id: Option<PaymentId>| Key::parse(id?.as_str());
@@ -117,22 +130,22 @@ impl Gateway {
             status::write(
                 out,
                 &new_header(),
-                &[reasons::told(names, ending, objection)],
+                &[reasons::told(names, ending, context.objection)],
             );
-        } else if let Some(message) = self.true_message(payment, is_later_part) {
+        } else if let Some(message) = self.true_message(payment, &context) {
             message.write(out);
         } else {
             // A hold is answered by the UETR that is shown. Its original's may be another hold's.
             let is_pending = payment.outcome == Outcome::Held;
-            let original = payment.returns.as_ref().filter(|_| !is_pending);
+            let original = (payment.returns.as_ref().map(|it| it.id)).or(context.later_part_of);
             let entry = Entry {
                 seqno: transaction.seqno.0,
                 time: transaction.time.map(|it| it.to_string()),
                 date: None,
                 minor_units: payment.amount.cast_signed(),
                 is_pending,
-                is_return: payment.returns.is_some(),
-                key: key(original.map(|it| it.id).or(payment.id)),
+                is_return: original.is_some(),
+                key: key(original.filter(|_| !is_pending).or(payment.id)),
                 counterparty: &payment.from,
                 reference: &payment.reference,
             };
@@ -149,13 +162,14 @@ impl Gateway {
         out.new_line();
     }
 
-    fn true_message(&self, paid: &RecordedPayment, is_later_part: bool) -> Option<Single> {
+    fn true_message(&self, paid: &RecordedPayment, context: &Context) -> Option<Single> {
         let Item { names, content, .. } = attached(paid)?;
         let transfer = content.ok()?;
         let said = self.agents.movement(&names, &transfer).ok()?;
         let is_true = (said.id, &said.from, &said.to) == (paid.id, &paid.from, &paid.to)
             && (said.amount, &said.currency) == (paid.amount, &paid.currency)
-            && (said.returns == paid.returns || is_later_part);
+            && (said.returns == paid.returns || context.later_part_of.is_some())
+            && !context.misstates;
         // A pacs.004 has only its original's UETR, so an answer to it would name another payment.
         let is_held_return = names.is_return() && paid.outcome == Outcome::Held;
         (is_true && !is_held_return).then_some(transfer.single)

@@ -13,9 +13,11 @@ mod inbox;
 mod json;
 mod listen;
 mod objections;
+mod pages;
 mod parts;
 mod reasons;
 mod recalls;
+mod repeats;
 mod terms;
 mod unanswered;
 mod watch;
@@ -27,15 +29,13 @@ use std::time::SystemTime;
 use kedge_client::wire::PaymentResult;
 use kedge_client::{Client, Error, Payment};
 use kedge_iso20022::status::Header;
-use kedge_trust::{Code, Time};
+use kedge_trust::Time;
 
 pub use agents::{Agents, Route};
 pub use bars::Bars;
 pub use listen::{Tls, is_from_a_web_page, serve};
 pub use parts::known_as;
-
-/// Of the other banks' payments that one page needs. The service takes each in a request of its own.
-const IN_FLIGHT: usize = 64;
+pub use terms::{is_dated_ahead, open_day};
 
 pub struct Gateway {
     client: Client,
@@ -63,10 +63,9 @@ impl Gateway {
     /// Whether the ledger takes payments of the amount 0. They begin with format 5, as days do.
     async fn has_messages(&self) -> Result<bool, Error> {
         if !self.has_seen_format_5.load(Relaxed) {
-            match self.client.day().await {
-                Err(error) if error.code() == Code::NotFound => return Ok(false),
-                day => day?,
-            };
+            if open_day(&self.client).await?.is_none() {
+                return Ok(false);
+            }
             self.has_seen_format_5.store(true, Relaxed);
         }
         Ok(true)

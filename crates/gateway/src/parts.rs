@@ -21,8 +21,10 @@ use crate::Gateway;
 use crate::agents::hashed;
 use crate::unanswered::Unanswered;
 
-/// Of one original, with those of parts that the ledger rejected.
-const MAX_MARKS: usize = 100;
+/// Of one original.
+const MAX_PARTS: usize = 100;
+/// Marks that other parts take first, before one is left to be sent again.
+const MAX_TRIES: usize = 2 * MAX_PARTS;
 
 impl Gateway {
     /// Sends a transfer or a return. A fault says why it was not sent.
@@ -42,7 +44,9 @@ impl Gateway {
             return alone(payment).await;
         };
         let (whole, mut returned) = (original.amount, 0);
-        for number in 1..=MAX_MARKS {
+        let (mut number, mut parts, mut tries) = (0, 0, 0);
+        while parts < MAX_PARTS {
+            number += 1;
             // The seqno tells two payments with one id apart.
             let own = format!("{number}\0{seqno}\0{}\0{}", name.bank, name.id);
             let id = hashed("part", own.as_bytes());
@@ -53,6 +57,11 @@ impl Gateway {
                 }
                 if payment.amount > whole - returned {
                     return Ok(Err(too_much(whole - returned, &payment.currency)));
+                }
+                tries += 1;
+                if tries > MAX_TRIES {
+                    let why = "other parts keep coming first; send the same message again";
+                    return Err(Unanswered::new(why));
                 }
                 let mut group = with_mark(&payment, id, returned);
                 let result = self.client.pay_atomically(&mut group).await?[0];
@@ -67,12 +76,10 @@ impl Gateway {
                 || Unanswered::new("an earlier part is unread; send the same message again");
             if let Some(total) = total_in(&mark.ok_or_else(unread)?) {
                 returned = total.clamp(returned, whole);
+                parts += 1;
             }
         }
-        if returned == 0 {
-            return alone(payment).await;
-        }
-        let text = format!("{MAX_MARKS} parts of it have been sent; pay the rest as a transfer");
+        let text = format!("{MAX_PARTS} parts of it have settled; pay the rest as a transfer");
         Ok(Err(Fault::new("AM18", text)))
     }
 }

@@ -3,7 +3,6 @@
 //!
 //! Invariant: each end checks it against that payment, so no bank can speak of another's.
 
-use futures::{StreamExt, TryStreamExt, stream};
 use kedge_books::{Outcome, RecordedPayment};
 use kedge_client::wire::{PageParameters, PaymentStatus};
 use kedge_client::{Attachment, Payment, Transaction};
@@ -14,23 +13,35 @@ use crate::agents::{hashed, id_of_key};
 use crate::answer::{Failure, as_named, of_another};
 use crate::inbox::{no_document, open_item, open_page};
 use crate::unanswered::Unanswered;
-use crate::{Gateway, IN_FLIGHT, reasons};
+use crate::{Gateway, reasons};
 
 const PREFIX: &str = "recall";
 
 impl Gateway {
-    /// Gives its seqno. The same message always has the same id, so it is delivered once.
+    /// Gives its seqno. The same message always has the same ids, and uses one only if those before
+    /// were rejected. So it is delivered once.
     pub(crate) async fn pass_on(&self, recall: &Recall) -> Result<Seqno, Failure> {
         if !self.has_messages().await? {
             return Err(Fault::new("AG03", "the ledger passes this on only from format 5").into());
         }
         let attachment = recall.attachment()?;
         let message = Payment {
-            id: Some(hashed(PREFIX, &attachment)),
-            attachment: Some(Attachment(attachment)),
+            attachment: Some(Attachment(attachment.clone())),
             ..self.way(recall, self.client.bank().await?).await?
         };
-        let result = self.pay_one(message).await?;
+        let (mut id, mut number) = (hashed(PREFIX, &attachment), 1);
+        let result = loop {
+            let tried = Payment {
+                id: Some(id),
+                ..message.clone()
+            };
+            let result = self.pay_one(tried).await?;
+            if !(result.repeated && result.status == PaymentStatus::Rejected) {
+                break result;
+            }
+            number += 1;
+            id = hashed(PREFIX, format!("{number}\0{id}").as_bytes());
+        };
         let cancelled = || Fault::new("DS02", "this bank has cancelled the message's id");
         match result.status {
             PaymentStatus::Settled => Ok(result.seqno),
@@ -60,7 +71,7 @@ impl Gateway {
         let both = paid.zip(found.as_ref().and_then(as_named));
         let (paid, named) = both.ok_or_else(|| Fault::new("AG09", unknown))?;
         if let Some(element) = recall.about.contradiction(&recall.original, &named) {
-            return Err(of_another(element));
+            return Err(of_another(element).into());
         }
         let (from, to) = match recall.is_answer {
             true => (&paid.to, &paid.from),
@@ -87,18 +98,22 @@ impl Gateway {
                 && it.id.is_some_and(|id| id.as_str().starts_with(PREFIX))
                 && (it.bank != bank || self.agents.owner(&it.to) == Some(bank))
         };
-        let messages = page.transactions.iter();
-        let messages = messages.filter_map(|it| Some((it, it.payment().filter(|it| is_due(it))?)));
-        let messages = Vec::from_iter(messages);
-        let checked = Vec::from_iter(messages.iter().map(|(_, it)| self.true_recall(it)));
-        let checked: Vec<_> = stream::iter(checked)
-            .buffered(IN_FLIGHT)
-            .try_collect()
-            .await?;
-        let mut out = open_page(&page);
-        for ((transaction, message), recall) in messages.into_iter().zip(checked) {
-            open_item(&mut out, transaction, message, "delivered");
-            write(&mut out, recall);
+        let check = |message: Option<_>| async move {
+            match message {
+                Some(message) => self.true_recall(message).await.map(Some),
+                None => Ok(None),
+            }
+        };
+        let due = (page.transactions.iter()).map(|it| it.payment().filter(|it| is_due(it)));
+        let reads = Vec::from_iter(due.map(check));
+        let (start, checked) = self.as_far_as_read(which, &page, reads).await?;
+        let page = start.as_ref().unwrap_or(&page);
+        let mut out = open_page(page);
+        for (transaction, recall) in page.transactions.iter().zip(checked) {
+            if let Some((message, recall)) = transaction.payment().zip(recall) {
+                open_item(&mut out, transaction, message, "delivered");
+                write(&mut out, recall);
+            }
         }
         out.close("Inbox");
         Ok(out.take())
@@ -117,7 +132,7 @@ impl Gateway {
                 "AG01",
                 "its payment is between other accounts",
             ))),
-            Err(Failure::Fault(fault)) => Ok(Err(fault)),
+            Err(Failure::Fault(fault) | Failure::Unclear(fault)) => Ok(Err(fault)),
             Err(Failure::Unanswered(why)) => Err(why),
         }
     }

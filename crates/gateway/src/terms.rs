@@ -1,16 +1,31 @@
 //! Holds a payment to its transfer's [`Terms`], or refuses it and names the element.
 
-use chrono::{DateTime, Utc};
-use kedge_client::Payment;
-use kedge_iso20022::{Fault, Given, Terms, Transfer};
-use kedge_trust::Time;
+use chrono::{DateTime, NaiveDate, Utc};
+use kedge_client::{Client, Error, Payment};
+use kedge_iso20022::{Fault, Given, Item, Terms, Transfer};
+use kedge_trust::{Code, Time};
 
 use crate::Agents;
+
+/// Whether its date has begun in no time zone. It may still be the ledger's.
+pub fn is_dated_ahead(item: &Item<Transfer>) -> bool {
+    let terms = item.content.as_ref().ok().map(|it| &it.terms);
+    matches!(terms, Some(Ok(terms)) if terms.is_dated_after(Utc::now()))
+}
+
+/// The ledger's business date. It has one from format 5.
+pub async fn open_day(client: &Client) -> Result<Option<NaiveDate>, Error> {
+    match client.day().await {
+        Err(error) if error.code() == Code::NotFound => Ok(None),
+        day => Ok(day?.date.to_string().parse().ok()),
+    }
+}
 
 pub(crate) fn apply(
     terms: &Terms,
     transfer: &Transfer,
     agents: &Agents,
+    open_day: Option<NaiveDate>,
     payment: &mut Payment,
 ) -> Result<(), Fault> {
     let sides = [
@@ -31,7 +46,10 @@ pub(crate) fn apply(
         let text = format!("{element} is not the account that the file of agents gives");
         return Err(Fault::new("AC01", text));
     }
-    if let Some(Given { element, .. }) = terms.first.as_ref().filter(|it| it.value > Utc::now()) {
+    let now = Utc::now();
+    let day = (terms.is_dated_after(now) && terms.day > open_day).then_some("IntrBkSttlmDt");
+    let time = terms.first.as_ref().filter(|it| it.value > now);
+    if let Some(element) = day.or(time.map(|it| &*it.element)) {
         let text = format!("{element} is in the future, and the ledger settles at once");
         return Err(Fault::new("DT01", text));
     }

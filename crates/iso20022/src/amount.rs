@@ -68,16 +68,26 @@ impl Amount {
     }
 }
 
+/// The digits before and after the point, without the zeros that say nothing.
+fn digits(text: &str) -> Option<(&str, &str)> {
+    let text = text.strip_prefix('+').unwrap_or(text);
+    let (whole, part) = text.split_once('.').unwrap_or((text, ""));
+    let mut all = whole.bytes().chain(part.bytes()).peekable();
+    (all.peek().is_some() && all.all(|it| it.is_ascii_digit()))
+        .then(|| (whole.trim_start_matches('0'), part.trim_end_matches('0')))
+}
+
+/// One spelling for each number.
+pub(crate) fn number(text: &str) -> Option<String> {
+    digits(text).map(|(whole, part)| format!("{whole}.{part}"))
+}
+
 /// The element's number, times ten to the power of [`DIGITS`].
 pub(crate) fn decimal(element: Element) -> Result<u128, Fault> {
     let text = element.token()?;
-    let text = text.strip_prefix('+').unwrap_or(&text);
-    let (whole, part) = text.split_once('.').unwrap_or((text, ""));
-    let mut digits = whole.bytes().chain(part.bytes()).peekable();
-    if digits.peek().is_none() || !digits.all(|it| it.is_ascii_digit()) {
+    let Some((whole, part)) = digits(&text) else {
         return Err(element.fault("AM12", "is not a number such as 1234.56"));
-    }
-    let (whole, part) = (whole.trim_start_matches('0'), part.trim_end_matches('0'));
+    };
     let width = DIGITS as usize;
     if whole.len() + part.len() > width {
         return Err(element.fault("AM12", format_args!("has more than {DIGITS} digits")));

@@ -28,6 +28,12 @@ impl<'a> Element<'a> {
         Some(plain.find(|it| it.name() == name)?.value())
     }
 
+    /// Without the hints at where its schema is.
+    pub fn attributes(self) -> impl Iterator<Item = (&'a str, &'a str)> {
+        let own = (self.0.attributes()).filter(|it| it.namespace() != Some(SCHEMA_HINTS));
+        own.map(|it| (it.name(), it.value()))
+    }
+
     pub fn children(self) -> impl Iterator<Item = Self> {
         self.0.children().filter(Node::is_element).map(Self)
     }
@@ -72,7 +78,7 @@ impl<'a> Element<'a> {
         Ok(self.texts().collect())
     }
 
-    fn texts(self) -> impl Iterator<Item = &'a str> {
+    pub fn texts(self) -> impl Iterator<Item = &'a str> {
         let texts = self.0.children().filter(Node::is_text);
         texts.filter_map(|it| it.text())
     }

@@ -3,7 +3,6 @@
 use uuid::fmt::Hyphenated;
 use uuid::{Uuid, Variant, Version};
 
-use crate::Agent;
 use crate::status::UNKNOWN;
 
 /// Bytes in a key's text.
@@ -25,9 +24,14 @@ impl Key {
     }
 
     /// The file of agents has no part in it. Otherwise that file changes, and a repeat is paid again.
-    pub(crate) fn of_transaction(agent: &Agent, id: &str) -> Option<Self> {
-        let agent = agent.exact_names.first().filter(|it| !it.contains('_'))?;
+    pub(crate) fn of_transaction(agent: &str, id: &str) -> Option<Self> {
+        let agent = Some(agent).filter(|it| !it.contains('_'))?;
         Self::parse(&format!("{WITHOUT_UETR}{agent}_{}", id.trim()))
+    }
+
+    /// The key of the same transfer, had its agent been given that name.
+    pub fn under(&self, agent: &str) -> Option<Self> {
+        Self::of_transaction(agent, self.transaction()?)
     }
 
     /// From a payment's id.

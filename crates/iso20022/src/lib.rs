@@ -9,22 +9,25 @@ mod amount;
 pub mod cash;
 mod element;
 mod key;
+mod meaning;
 mod message;
 mod objection;
 mod original;
 mod parse;
 mod read;
+mod reports;
 pub mod status;
 mod terms;
 mod writer;
 
 pub use amount::Amount;
 pub use key::{Key, MAX_KEY_BYTES};
+pub use meaning::{Likeness, Meaning};
 pub use message::{
     Agent, Body, Item, Message, Names, Query, Recall, Single, Transfer, Verdict, main_office,
 };
 pub use objection::Objection;
-pub use original::{Described, Kind, Paid};
+pub use original::{Described, Kind, Original, Paid};
 pub use read::{read, read_recall, read_single};
 pub use terms::{Given, Party, Terms};
 pub use writer::Writer;

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use crate::status::UNKNOWN;
 use crate::{
-    Amount, Described, Fault, Key, Kind, MAX_PACKED_BYTES, MAX_SINGLE_BYTES, Objection, Terms,
-    Writer, read_recall, read_single,
+    Amount, Described, Fault, Key, Kind, MAX_PACKED_BYTES, MAX_SINGLE_BYTES, Meaning, Objection,
+    Original, Terms, Writer, read_recall, read_single,
 };
 
 /// Attachments are among a payment's values, so this must never change.
@@ -38,6 +39,8 @@ pub struct Item<T> {
     pub names: Names,
     /// Its own element, in the one spelling that every message gives it. `None` if its ids are faulty.
     pub spelling: Option<String>,
+    /// Of a transfer or a return, even a faulty one.
+    pub meaning: Meaning,
     pub content: Result<T, Fault>,
 }
 
@@ -63,6 +66,12 @@ impl Names {
     pub fn is_return(&self) -> bool {
         self.kind() == Kind::Return
     }
+
+    /// Whether it is a return with no `RtrId`.
+    pub fn is_nameless_return(&self) -> bool {
+        let id = self.transaction.as_deref().map(str::trim);
+        self.is_return() && matches!(id, None | Some(UNKNOWN | "NONREF"))
+    }
 }
 
 /// A financial institution.
@@ -76,6 +85,8 @@ pub struct Agent {
     /// message names none, since two systems can give one number to different banks. A BIC is
     /// without `XXX`, and an LEI does not stand for a branch.
     pub exact_names: Vec<String>,
+    /// The same by their kinds: its BIC, its id as a member, and its LEI.
+    pub(crate) by_kind: [Option<String>; 3],
 }
 
 /// A BIC of eight characters is the same as with the branch `XXX`.
@@ -90,6 +101,14 @@ impl Agent {
     pub fn is(&self, other: &Self) -> bool {
         (self.exact_names.iter()).any(|it| other.exact_names.contains(it))
     }
+
+    /// Whether they have different names of one kind, and of one clearing system.
+    pub(crate) fn contradicts(&self, other: &Self) -> bool {
+        let system = |it: &str| it.split_once(':').map(|it| it.0.to_owned());
+        let both = self.by_kind.iter().zip(&other.by_kind);
+        both.filter_map(|(own, other)| own.as_deref().zip(other.as_deref()))
+            .any(|(own, other)| own != other && system(own) == system(other))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,6 +119,8 @@ pub struct Transfer {
     pub amount: Amount,
     /// A fault in these stops a new payment. One that was made is still read as it was.
     pub terms: Result<Terms, Fault>,
+    /// What a return says of the payment that it returns, if anything.
+    pub original: Option<Original>,
     pub single: Single,
 }
 
@@ -123,14 +144,6 @@ impl Transfer {
 
     fn has_agents_of(&self, other: &Self) -> bool {
         self.payer.names == other.payer.names && self.payee.names == other.payee.names
-    }
-}
-
-impl Item<Transfer> {
-    /// Whether it is the same transaction, in whatever message, and names no other agents.
-    pub fn repeats(&self, first: &Self) -> bool {
-        let both = self.content.as_ref().ok().zip(first.content.as_ref().ok());
-        self.spelling == first.spelling && both.is_none_or(|(own, first)| own.has_agents_of(first))
     }
 }
 

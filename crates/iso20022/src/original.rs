@@ -3,8 +3,10 @@
 //! A recall, an announcement and a rejected duplicate each share a UETR with a payment. What is said
 //! of one of them must neither settle that payment, nor be answered with its status.
 
+use chrono::NaiveDate;
+
 use crate::element::Element;
-use crate::read::agent_at;
+use crate::read::{agent_at, day};
 use crate::status::UNKNOWN;
 use crate::terms::check_is_direct;
 use crate::{Agent, Amount, Fault, Names, Party};
@@ -78,10 +80,14 @@ impl Kind {
     }
 }
 
-/// What `OrgnlTxRef` says of a transfer.
+const AMOUNTS: [&str; 2] = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"];
+const DAYS: [&str; 2] = ["OrgnlIntrBkSttlmDt", "OrgnlTxRef/IntrBkSttlmDt"];
+
+/// What a later message says of a transfer, beside its ids.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Described {
-    amount: Option<Amount>,
+    amounts: Vec<(&'static str, Amount)>,
+    days: Vec<(&'static str, NaiveDate)>,
     agents: Vec<(&'static str, Agent)>,
 }
 
@@ -89,19 +95,59 @@ pub struct Described {
 pub struct Paid {
     pub names: Names,
     pub amount: Option<Amount>,
+    pub day: Option<NaiveDate>,
     pub parties: Vec<Party>,
+}
+
+/// What a return says of the payment that it returns.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Original {
+    names: Names,
+    /// `None` if an amount in it can be no payment's.
+    about: Option<Described>,
+}
+
+impl Original {
+    /// `None` if it gives nothing that could be wrong.
+    pub(crate) fn read(item: Element, own: &Names) -> Option<Self> {
+        let names = Names {
+            instruction: own.instruction.clone(),
+            end_to_end: own.end_to_end.clone(),
+            transaction: item.id_at("OrgnlTxId").unwrap_or_default(),
+            ..Names::default()
+        };
+        let about = Described::in_item(item).ok();
+        let is_silent = ids(&names).iter().all(|it| it.1.is_none())
+            && about.as_ref().is_some_and(|it| it.amounts.is_empty());
+        (!is_silent).then_some(Self { names, about })
+    }
+
+    /// The element by which it contradicts `paid`.
+    pub fn contradiction(&self, paid: &Paid) -> Option<&'static str> {
+        (self.about.as_ref()).map_or(Some(AMOUNTS[0]), |it| it.contradiction(&self.names, paid))
+    }
 }
 
 impl Described {
     pub(crate) fn read(item: Element, original: &Names) -> Result<Self, Fault> {
         check_is_direct(item, "OrgnlTxRef/SttlmInf")?;
         // That of a return may describe the payment that it returns.
-        let Some(given) = item.find("OrgnlTxRef")?.filter(|_| !original.is_return()) else {
-            return Ok(Self::default());
-        };
-        let agent = |role| Some((role, agent_at(given, role)?.ok()?));
+        match original.is_return() {
+            true => Ok(Self::default()),
+            false => Self::in_item(item),
+        }
+    }
+
+    fn in_item(item: Element) -> Result<Self, Fault> {
+        let mut amounts = Vec::new();
+        for path in AMOUNTS {
+            amounts.extend((item.find(path)?.map(Amount::read).transpose()?).map(|it| (path, it)));
+        }
+        let day = |path| Some((path, day(&item.find(path).ok()??.token().ok()?)?));
+        let agent = |role| Some((role, agent_at(item, &format!("OrgnlTxRef/{role}"))?.ok()?));
         Ok(Self {
-            amount: (given.find("IntrBkSttlmAmt")?.map(Amount::read)).transpose()?,
+            amounts,
+            days: DAYS.into_iter().filter_map(day).collect(),
             agents: ["DbtrAgt", "CdtrAgt"]
                 .into_iter()
                 .filter_map(agent)
@@ -118,13 +164,9 @@ impl Described {
             use Kind::{BankTransfer, CustomerTransfer, Return};
             Some(of.kind()).filter(|it| matches!(it, CustomerTransfer | BankTransfer | Return))
         };
-        let others = [
-            ("OrgnlMsgNmId", differ(kind(names), kind(&paid.names))),
-            (
-                "OrgnlTxRef/IntrBkSttlmAmt",
-                differ(self.amount, paid.amount),
-            ),
-        ];
+        let amounts = (self.amounts.iter()).map(|it| (it.0, differ(Some(it.1), paid.amount)));
+        let others = [("OrgnlMsgNmId", differ(kind(names), kind(&paid.names)))];
+        let others = others.into_iter().chain(amounts);
         let ids = ids(names).into_iter().zip(ids(&paid.names));
         let ids = ids.map(|((element, said), (_, paid))| (element, differ(said, paid)));
         Some(ids.chain(others).find(|it| it.1)?.0)
@@ -139,7 +181,11 @@ impl Described {
         let agent = self.agents.iter().find(|(role, said)| {
             (paid.parties.iter()).any(|it| it.role == *role && !it.agent.is(said))
         });
+        let day = (self.days.iter()).find(|it| paid.day.is_some_and(|day| day != it.1));
+        let is_equal_part = names.is_nameless_return() && names.message != paid.names.message;
         (self.contradiction(names, paid))
+            .or(day.map(|it| it.0))
+            .or(is_equal_part.then_some("OrgnlMsgId"))
             .or(id.filter(|_| !names.is_return()).map(|it| it.0))
             .or(agent.map(|it| it.0))
     }

@@ -8,18 +8,18 @@ use chrono::NaiveDate;
 
 use crate::amount::decimal;
 use crate::element::Element;
+use crate::meaning::Shared;
 use crate::message::main_office;
 use crate::parse::TagLimits;
+use crate::reports::Groups;
 use crate::terms::{check_is_direct, check_is_no_copy, is_of_four_digits};
 use crate::{
     Agent, Amount, Body, Described, Fault, Item, Key, Kind, MAX_PACKED_BYTES, MAX_SINGLE_BYTES,
-    MAX_TRANSACTIONS, Message, Names, Objection, Query, Recall, Single, Terms, Transfer, Verdict,
-    Writer, parse,
+    MAX_TRANSACTIONS, Meaning, Message, Names, Original, Query, Recall, Single, Terms, Transfer,
+    Verdict, Writer, parse,
 };
 
 const TOTALS: [&str; 3] = ["CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"];
-/// ACTC is how a payee accepts in FedNow and RTP. ACWC is not among them, since it changes something.
-const ACCEPTANCES: [&str; 6] = ["ACTC", "ACCP", "ACSP", "ACSC", "ACCC", "ACWP"];
 
 /// Where a transaction names itself, and the transfer that it is or speaks of.
 struct NamePaths {
@@ -54,6 +54,10 @@ const OF_RETURN: NamePaths = NamePaths {
 };
 
 impl NamePaths {
+    fn agent(&self, item: Element) -> Option<Agent> {
+        (self.agents.iter()).find_map(|path| agent_at(item, path)?.ok())
+    }
+
     fn key(&self, item: Element, last_resort: Option<&Agent>) -> Result<Key, Fault> {
         if let Some(uetr) = item.find(self.uetr)? {
             let key = Key::of_uetr(&uetr.token()?);
@@ -67,11 +71,11 @@ impl NamePaths {
         let id = id.ok_or_else(|| lacking(self.transaction))?;
         let [.., own] = self.ids;
         item.find(own)?.ok_or_else(|| lacking(own))?;
-        let agent = (self.agents.iter()).find_map(|path| agent_at(item, path)?.ok());
-        let agent = agent
+        let agent = self
+            .agent(item)
             .or(last_resort.cloned())
             .ok_or_else(|| lacking(self.agents[0]))?;
-        Key::of_transaction(&agent, &id).ok_or_else(|| {
+        Key::of_transaction(&agent.exact_names[0], &id).ok_or_else(|| {
             lacking("a TxId that is provided, and an agent with no _, of 60 bytes in all at most")
         })
     }
@@ -195,7 +199,7 @@ fn transfers(group: &Group) -> Result<Body, Fault> {
         }
         terms_of_all.clone()?.with(*item, day)
     };
-    let transfer = |item: Element, _: &Names, key| {
+    let transfer = |item: Element, names: &Names, key| {
         let day = day_of(item)?.or(day_of_all.clone()?);
         let amount = Amount::read(item.need(amount)?)?;
         let (payer, payee) = (payer(&item)?, payee(&item)?);
@@ -205,10 +209,19 @@ fn transfers(group: &Group) -> Result<Body, Fault> {
             terms: terms(&item, day.transpose()?, [&payer, &payee]),
             payer,
             payee,
+            original: is_return.then(|| Original::read(item, names)).flatten(),
             single: single(&head, item, &tail)?,
         })
     };
-    let all = group.each(paths, |_| Ok(group.names.clone()), transfer);
+    let mut all = group.each(paths, |_| Ok(group.names.clone()), transfer);
+    let shared = Shared::read(group.root, header, group.names);
+    for (read, item) in all.iter_mut().zip(&group.items) {
+        let ends = [payer(item).ok(), payee(item).ok()];
+        let key = read.names.key.as_ref();
+        let key = key.filter(|it| it.uetr().is_none() && !is_return);
+        let known_by = key.and_then(|_| OF_TRANSFER.agent(*item));
+        read.meaning = Meaning::read(*item, &read.names, &shared, ends, known_by);
+    }
     Ok(
         match group
             .is_no_copy
@@ -263,27 +276,17 @@ fn queries(group: &Group) -> Result<Body, Fault> {
 }
 
 fn verdicts(group: &Group) -> Result<Body, Fault> {
-    let of_all = group.root.find("OrgnlGrpInfAndSts/GrpSts");
-    let of_all = of_all.and_then(|it| it.map(accepts).transpose());
+    let groups = Groups::read(group.root);
     let payer = group.agent("InstdAgt", &["OrgnlTxRef/DbtrAgt"]);
-    let objection_to_all = group.root.find("OrgnlGrpInfAndSts").ok().flatten();
-    let objection_to_all = objection_to_all.and_then(Objection::read);
     let verdict = |item: Element, original: &Names, key| {
         // To accept a request to cancel a transfer must not settle that transfer.
         let may_be_held = original.kind().may_tell_of_a_transfer();
         require_kind(may_be_held, "no transfer that can be held")?;
         group.is_no_copy.clone()?;
-        let accepts = match item.find("TxSts")? {
-            Some(own) if accepts(own)? && of_all == Ok(Some(false)) => {
-                return Err(own.fault("NARR", "accepts what GrpSts rejects"));
-            }
-            Some(own) => accepts(own)?,
-            None => of_all.clone()?.ok_or_else(|| item.lacks("TxSts"))?,
-        };
-        let objection = Objection::read(item).or_else(|| objection_to_all.clone());
+        let (accepts, objection) = groups.verdict(item, original)?;
         Ok(Verdict {
             key,
-            objection: objection.filter(|_| !accepts),
+            objection,
             payer: payer(&item)?,
             accepts,
             about: Described::read(item, original)?,
@@ -379,6 +382,7 @@ impl<'a> Group<'a> {
             };
             Item {
                 spelling: (fault.is_none() && key.is_ok()).then(|| spelling(item)),
+                meaning: Meaning::default(),
                 content: fault
                     .map_or(key, Err)
                     .and_then(|it| content(item, &names, it)),
@@ -400,12 +404,18 @@ impl<'a> Group<'a> {
         let mut groups = (self.root.children()).filter(|it| it.name().starts_with("OrgnlGrpInf"));
         let of_all = groups.next().map_or_else(|| Ok(Names::default()), names);
         let of_all = of_all.and_then(|first| {
-            match groups.find(|it| !names(*it).is_ok_and(|it| it.kind() == first.kind())) {
+            let groups = Vec::from_iter(groups);
+            let is_one = |it: &Element| names(*it).is_ok_and(|it| it.message == first.message);
+            let message = (first.message.clone()).filter(|_| groups.iter().all(is_one));
+            match groups
+                .into_iter()
+                .find(|it| !names(*it).is_ok_and(|it| it.kind() == first.kind()))
+            {
                 Some(other) => Err(other.fault(
                     "CH21",
                     "names several kinds of message, so each transaction needs its own OrgnlGrpInf",
                 )),
-                None => Ok(first),
+                None => Ok(Names { message, ..first }),
             }
         });
         move |item| (item.find("OrgnlGrpInf")?).map_or_else(|| of_all.clone(), names)
@@ -484,17 +494,6 @@ fn single(head: &Arc<str>, item: Element, tail: &Arc<str>) -> Result<Single, Fau
     Ok(Single { head, own, tail })
 }
 
-fn accepts(status: Element) -> Result<bool, Fault> {
-    let code = status.token()?;
-    let accepts = ACCEPTANCES.contains(&&*code);
-    if !accepts && code != "RJCT" {
-        let known = ACCEPTANCES.join(", ");
-        let problem = format_args!("decides nothing; it must be {known} or RJCT");
-        return Err(status.fault("NARR", problem));
-    }
-    Ok(accepts)
-}
-
 fn spelling(element: Element) -> String {
     let mut out = Writer::default();
     element.copy(&mut out);
@@ -512,18 +511,16 @@ pub(crate) fn agent_at(parent: Element, path: &str) -> Option<Result<Agent, Faul
 }
 
 fn date(element: Element) -> Result<NaiveDate, Fault> {
-    match NaiveDate::parse_and_remainder(&element.token()?, "%Y-%m-%d") {
-        Ok((date, zone))
-            if is_of_four_digits(date)
-                && (zone.is_empty() || zone.starts_with(['Z', '+', '-'])) =>
-        {
-            Ok(date)
-        }
-        _ => Err(element.fault("DT01", "is not a date such as 2027-01-31")),
-    }
+    day(&element.token()?).ok_or_else(|| element.fault("DT01", "is not a date such as 2027-01-31"))
 }
 
-fn agent(element: Element) -> Result<Agent, Fault> {
+pub(crate) fn day(text: &str) -> Option<NaiveDate> {
+    let (date, zone) = NaiveDate::parse_and_remainder(text, "%Y-%m-%d").ok()?;
+    let is_zone = zone.is_empty() || zone.starts_with(['Z', '+', '-']);
+    (is_of_four_digits(date) && is_zone).then_some(date)
+}
+
+pub(crate) fn agent(element: Element) -> Result<Agent, Fault> {
     let id = element.need("FinInstnId")?;
     let member = id.id_at("ClrSysMmbId/MmbId")?;
     let system = id.id_at("ClrSysMmbId/ClrSysId/Cd")?;
@@ -535,8 +532,8 @@ fn agent(element: Element) -> Result<Agent, Fault> {
     let (bic, lei) = (id.id_at("BICFI")?, id.id_at("LEI")?);
     let office = bic.as_deref().map(main_office);
     let entity = (lei.as_deref()).filter(|_| office.is_none_or(|it| it.len() <= 8));
-    let exact_names = [office, exact.as_deref(), entity].into_iter().flatten();
-    let exact_names = exact_names.map(String::from).collect();
+    let by_kind = [office, exact.as_deref(), entity].map(|it| it.map(String::from));
+    let exact_names = by_kind.iter().flatten().cloned().collect();
     let names = Vec::from_iter([bic, in_system, member, lei].into_iter().flatten());
     if names.is_empty() {
         return Err(element.fault("RC01", "has no BICFI, ClrSysMmbId or LEI"));
@@ -546,5 +543,6 @@ fn agent(element: Element) -> Result<Agent, Fault> {
         element,
         names,
         exact_names,
+        by_kind,
     })
 }

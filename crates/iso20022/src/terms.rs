@@ -21,6 +21,8 @@ const LATEST_ZONE: TimeDelta = TimeDelta::hours(-12);
 pub struct Terms {
     /// `CreDtTm`, if it can be read.
     pub created: Option<DateTime<Utc>>,
+    /// `IntrBkSttlmDt`.
+    pub day: Option<NaiveDate>,
     /// It must not settle before this.
     pub first: Option<Given<DateTime<Utc>>>,
     /// Nor after this.
@@ -90,10 +92,9 @@ impl Terms {
         {
             return Err(whole.fault("AG03", "must be false; return each payment by its UETR"));
         }
-        let created = header.need("CreDtTm").and_then(|it| moment(it, None));
         let account = header.find("SttlmInf/SttlmAcct")?;
         let mut terms = Self {
-            created: created.ok().map(|it| it.earliest().value),
+            created: created(header),
             settles_on: account.map(account_id).transpose()?,
             ..Self::default()
         };
@@ -106,16 +107,13 @@ impl Terms {
         if let Some(lock) = item.find("PmtSgntr/ILPV4")? {
             return Err(lock.fault("AG03", "sets a condition that the ledger cannot check"));
         }
-        self.first = day.map(|day| Given {
-            value: day.and_time(NaiveTime::MIN).and_utc() - EARLIEST_ZONE,
-            element: "IntrBkSttlmDt".into(),
-        });
+        self.day = day;
         let on_its_day = |time: Element| {
             let no_day = || time.fault("CH21", "needs an IntrBkSttlmDt, to say on which day");
             moment(time, Some(day.ok_or_else(no_day)?))
         };
         if let Some(time) = item.find("SttlmTmReq/FrTm")? {
-            self.first = self.first.max(Some(on_its_day(time)?.latest()));
+            self.first = Some(on_its_day(time)?.latest());
         }
         for path in LAST_TIMES {
             if let Some(time) = item.find(path)? {
@@ -135,6 +133,11 @@ impl Terms {
             }
         }
         Ok(self)
+    }
+
+    /// Whether its date has yet to begin in every time zone.
+    pub fn is_dated_after(&self, now: DateTime<Utc>) -> bool {
+        self.day > Some((now + EARLIEST_ZONE).date_naive())
     }
 
     fn add_expiries(&mut self, parent: Element) -> Result<(), Fault> {
@@ -186,6 +189,17 @@ impl Moment {
             },
         }
     }
+}
+
+pub(crate) fn created(header: Element) -> Option<DateTime<Utc>> {
+    let given = header.need("CreDtTm").and_then(|it| moment(it, None));
+    Some(given.ok()?.earliest().value)
+}
+
+/// One spelling for each ISODateTime.
+pub(crate) fn instant(element: Element) -> Option<String> {
+    let Moment { local, offset, .. } = moment(element, None).ok()?;
+    Some(offset.map_or_else(|| local.to_string(), |it| format!("{}Z", local - it)))
 }
 
 /// An ISOTime on `day`, or else an ISODateTime.

@@ -9,13 +9,14 @@ use anyhow::{Context, anyhow, bail};
 use kedge_books::Date;
 use kedge_client::wire::files;
 use kedge_client::{Movement, Statement};
-use kedge_gateway::{Agents, Route, known_as, new_header};
+use kedge_gateway::{Agents, Route, is_dated_ahead, known_as, new_header, open_day};
 use kedge_iso20022::cash::{Account, Balance, Entry, Page};
 use kedge_iso20022::{Body, Item, MAX_MESSAGE_BYTES, Transfer, Writer};
 use kedge_trust::{Hash, Time};
 use serde::Deserialize;
 use tempfile::NamedTempFile;
 
+use super::connection::Connection;
 use super::pay::hold_millis;
 use super::rows::{self, Cell, Numbered, Order, Row};
 use crate::admin::folder;
@@ -60,7 +61,11 @@ pub fn agents(path: &Path) -> anyhow::Result<Agents> {
 }
 
 /// The payments that a gateway would make of the message, numbered by their places in it.
-pub fn orders(path: &Path, agents: &Agents) -> anyhow::Result<Vec<Numbered<Order>>> {
+pub async fn orders(
+    path: &Path,
+    agents: &Agents,
+    connection: &Connection,
+) -> anyhow::Result<Vec<Numbered<Order>>> {
     let unusable = || format!("cannot use {}", path.display());
     let message = kedge_iso20022::read(&folder::read_at_most(path, MAX_MESSAGE_BYTES)?);
     let transfers = match message.body.with_context(unusable)? {
@@ -68,8 +73,12 @@ pub fn orders(path: &Path, agents: &Agents) -> anyhow::Result<Vec<Numbered<Order
         Body::Announcements(_, why) => return Err(why).with_context(unusable),
         _ => bail!("{}: only a pacs.008, pacs.009 or pacs.004 pays", unusable()),
     };
+    let open_day = match transfers.iter().any(is_dated_ahead) {
+        true => open_day(&connection.client()?.trusting_no_mirror()).await?,
+        false => None,
+    };
     let order = |(line, Item { names, content, .. }): (usize, Item<Transfer>)| {
-        let payment = content.and_then(|it| agents.payment(&names, &it));
+        let payment = content.and_then(|it| agents.payment(&names, &it, open_day));
         let mut payment = payment.with_context(|| format!("{}: transaction {line}", unusable()))?;
         let id = payment.id.take().map(Into::into);
         let row = Order { id, payment };

@@ -55,15 +55,17 @@ impl Job {
 
     /// What keeps `row` out, now that `first` has its id. Nothing does if they are one payment, since
     /// a lost one may be sent again with another deadline, hold or group.
-    pub(super) fn bar(&self, row: &Row, first: &RecordedPayment) -> Option<PaymentId> {
-        let (payment, id) = (row.payment.unpack(), row.given_id()?);
-        let id = match self.is_message {
-            true => Bars::against(&read_single(&payment.attachment.as_ref()?.0)?, Some(first))?,
-            false => Some(ids::values(&payment))
-                .filter(|own| *own != ids::values(&first.payment()))
-                .map(|own| bar_of(id, own))?,
-        };
-        Some(id)
+    pub(super) fn bars_against(&self, row: &Row, first: &RecordedPayment) -> Vec<PaymentId> {
+        let payment = row.payment.unpack();
+        let own = Some(ids::values(&payment)).filter(|it| *it != ids::values(&first.payment()));
+        match row.given_id() {
+            None => Vec::new(),
+            Some(_) if self.is_message => (payment.attachment.iter())
+                .filter_map(|it| read_single(&it.0))
+                .flat_map(|it| Bars::if_other(&it, first))
+                .collect(),
+            Some(id) => Vec::from_iter(own.map(|own| bar_of(id, own))),
+        }
     }
 
     /// Those of `rows` with a given id that the ledger lacks.
@@ -84,7 +86,7 @@ impl Row {
             None => Vec::new(),
             Some(_) if is_message => (payment.attachment.iter())
                 .filter_map(|it| read_single(&it.0))
-                .flat_map(|it| Bars::of(&it).both())
+                .flat_map(|it| Bars::of(&it).all())
                 .collect(),
             Some(id) => vec![bar_of(id, ids::values(&payment))],
         }

@@ -193,7 +193,8 @@ impl Pay {
         let batch = self.batch.as_deref().unwrap_or_default();
         let mut rows = match (&self.file, &self.agents) {
             (Some(file), Some(agents)) => {
-                let orders = messages::orders(file, &messages::agents(agents)?)?;
+                let agents = messages::agents(agents)?;
+                let orders = messages::orders(file, &agents, &self.connection).await?;
                 orders.into_iter().map(ids::namer(batch)).collect()
             }
             (Some(file), None) => rows::read_into(file, ids::namer(batch))?,

@@ -200,7 +200,10 @@ impl Job {
             let row = &self.rows[*at];
             let first =
                 (found.as_ref()).filter(|it| !row.needs_stand_in() && !row.is_stood_for(it));
-            bars.extend(first.and_then(|it| Some((Some(it.seqno), self.bar(row, it.payment()?)?))));
+            if let Some((seqno, first)) = first.and_then(|it| Some((it.seqno, it.payment()?))) {
+                let own = self.bars_against(row, first);
+                bars.extend(own.into_iter().map(|it| (Some(seqno), it)));
+            }
         }
         self.client.note_bars(bars).await?;
         for ((at, refusal), found) in refused.into_iter().zip(found) {
