@@ -42,7 +42,7 @@ def test_one_to_an_unknown_agent_stays_rejected_once_that_is_listed(site, servic
 
 def test_one_that_was_early_or_large_stays_rejected_when_it_no_longer_is(site):
     # An order by the gateway's fast clock would be refused.
-    service = site.service(snapshot_every=200_000, **EXEMPT)
+    service = add_payee(site.service(names=["replica1"], **EXEMPT), limit=10**6)
     day = f"<IntrBkSttlmDt>{stamp(3 * 86400)[:10]}</IntrBkSttlmDt>"
     early, large = transfer(new_uetr()).replace("<ChrgBr>", day + "<ChrgBr>"), transfer(new_uetr())
     large = large.replace("A shop", "A shop" + "x" * (65536 - len(pacs008(large).encode())))
