@@ -55,14 +55,16 @@ def test_the_largest_transfer_is_known_under_a_longer_msgid(site, service):
     expect(again == ["ACSC"], "ACSC for a settled transfer", again)
 
 
-def test_a_return_with_no_id_is_known_under_a_new_msgid(site, service):
+@pytest.mark.parametrize(("amount", "kept", "told"), [("1", 0, "ACSC"), ("0.4", 60, "AM05")])
+def test_a_return_with_no_id_is_paid_once_under_a_new_msgid(site, service, amount, kept, told):
+    """A part may as well be a second one, so it gets no status."""
     payer, payee = Gateway(site, service, "bank"), Gateway(site, service, "other")
     require(payer.send(pacs008(transfer(uetr := new_uetr()))) == ["ACSC"], "it did not settle")
-    back = pacs004(uetr, "0.4", "r1").replace("<RtrId>r1</RtrId>", "")
+    back = pacs004(uetr, amount, "r1").replace("<RtrId>r1</RtrId>", "")
     require(payee.send(back) == payee.send(back) == ["ACSC"], "it was not returned")
     again = payee.send(back.replace(">m1<", ">m2<"))
-    require(funds(service) == (-60, 0), "it was returned twice")
-    expect(again == ["ACSC"], "ACSC for a settled return", again)
+    require(funds(service) == (-kept, 0), "it was returned twice")
+    expect(again == [told], told, again)
 
 
 def seconds_of_work(process):
