@@ -10,7 +10,18 @@ from rigs.clocks import clocks_off_by
 from rigs.descriptions import apply
 from rigs.ids import places, send, uuid7
 from rigs.operators import directory
-from rigs.service import KEEPERS, LONG, THREE, empty, expect, kedge, require, sealed_ends, within
+from rigs.service import (
+    EXEMPT,
+    KEEPERS,
+    LONG,
+    THREE,
+    empty,
+    expect,
+    kedge,
+    require,
+    sealed_ends,
+    within,
+)
 
 
 def test_the_new_operators_approve_an_import(site):
@@ -100,7 +111,8 @@ def test_an_import_keeps_no_key_or_setting_of_the_other_service(site):
 
 def test_an_import_forgets_no_more_ids_and_takes_no_forgotten_uuid7_for_new(site):
     """Under this clock an hour takes 36 ms."""
-    old = site.service(snapshot_every=5, names=["replica1"])
+    # Its clocks run so fast that an order would expire on its way.
+    old = site.service(snapshot_every=5, names=["replica1"], **EXEMPT)
     send(old, forgotten := [uuid7(), "early"])
     old.stop()
     with clocks_off_by("+0 x100000"):
@@ -115,7 +127,7 @@ def test_an_import_forgets_no_more_ids_and_takes_no_forgotten_uuid7_for_new(site
     kept = places(seal_one(old))
     old.stop()
     new = site.machines(site.dir / "new", ["replica1"])
-    new.init(banks=["bank"], snapshot_every=5)
+    new.init(banks=["bank"], snapshot_every=5, **EXEMPT)
     for name in new.names:
         empty(new.data(name))
     with clocks_off_by("+10y x100000"):

@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 from rigs.holds import CALLERS, add_payee, answer, decide, funds, hold, pay, payment
-from rigs.service import LONG, kedge, release, released, require, within
+from rigs.service import EXEMPT, LONG, kedge, release, released, require, within
 
 PYTHON_READER = """
 import json, sys
@@ -27,8 +27,10 @@ def total(transactions, account):
     return sum(it["amount"] if it["to"] == account else -it["amount"] for it in paid)
 
 
-def test_statements_pages_and_feeds_of_the_last_release_add_up(site):
-    service = add_payee(site.service(names=["replica1"], snapshot_every=10), limit=10**6)
+def test_statements_pages_and_feeds_of_the_last_release_add_up(site, monkeypatch):
+    # Those programs cannot sign, and neither could those that opened their accounts.
+    monkeypatch.setattr("rigs.signing.SigningConnection.order", lambda *_: {})
+    service = add_payee(site.service(names=["replica1"], snapshot_every=10, **EXEMPT), limit=10**6)
     pay(service, [hold("yes", 10), hold("no", 100), hold("open", 1000), hold("late", 10_000, ms=1)])
     decide(service, ["yes"])
     decide(service, ["no"], confirm=False)

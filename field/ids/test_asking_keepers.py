@@ -5,7 +5,7 @@ import time
 from rigs.clocks import clocks_off_by
 from rigs.disks import hang_disks, hold_back_runs, mend_disks, use_faulty_disks
 from rigs.ids import fill, mixed, places, request, send, standing, until_tidy, uuid7
-from rigs.service import KEEPERS, LONG, THREE, empty, release, require, within
+from rigs.service import EXEMPT, KEEPERS, LONG, THREE, empty, release, require, within
 
 EACH = 40
 
@@ -82,7 +82,8 @@ def test_a_keeper_tells_which_uuids_are_too_old(site):
         service.seqno = send(service, [f"{time.time_ns()}-{n}" for n in range(5)])[0]["seqno"]
         return service.ask(f"/v1/payments/{old}")[0] == 404
 
-    service, old = site.service(snapshot_every=5, names=("replica1",)), uuid7()
+    # Its clocks run so fast that an order would expire on its way.
+    service, old = site.service(snapshot_every=5, names=("replica1",), **EXEMPT), uuid7()
     send(service, [old])
     service.stop()
     with clocks_off_by("+0 x100000"):

@@ -6,7 +6,7 @@ import pytest
 
 from rigs.clocks import clocks_off_by
 from rigs.holds import HOUR, add_payee, answer, decide, hold, pay, payment, statuses
-from rigs.service import LONG, expect, require, within
+from rigs.service import EXEMPT, LONG, expect, require, within
 
 DAY = 86_400_000
 
@@ -20,7 +20,8 @@ def test_a_rejected_leg_fails_its_group(site, case):
         until = time.monotonic() + seconds
         within(LONG, lambda: fill() and time.monotonic() > until)
 
-    service = add_payee(site.service(snapshot_every=5, names=["replica1"]), 10**6)
+    # Its clocks run so fast that an order would expire on its way.
+    service = add_payee(site.service(snapshot_every=5, names=["replica1"], **EXEMPT), 10**6)
     service.stop()
     with clocks_off_by("+0 x4000"):  # A day takes 22 s.
         service.start()
@@ -50,7 +51,8 @@ def forgotten_beside_its_held_return(site):
     def fill():
         return pay(service, [payment(f"{time.time_ns()}-{n}") for n in range(5)])
 
-    service = add_payee(site.service(snapshot_every=5, names=["replica1"]), 10**6)
+    # Its clocks run so fast that an order would expire on its way.
+    service = add_payee(site.service(snapshot_every=5, names=["replica1"], **EXEMPT), 10**6)
     pay(service, [payment("X", 100)])
     service.stop()
     with clocks_off_by("+0 x100000"):  # Some days pass.

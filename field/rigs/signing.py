@@ -15,8 +15,8 @@ from kedge.transport import Signer
 READS = "/search", "/lookup"
 # Their bodies count for nothing.
 BARE = "/cancel", "/acknowledge", "/stop"
-# Where a test's clocks run 100,000 times too fast, an order lasts 18 ms.
-MOST_ORDERS = 50
+# For one request: the signer, the ledger's time and the last change may each be new.
+MOST_ORDERS = 10
 
 
 class Signers:
