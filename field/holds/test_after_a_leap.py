@@ -1,6 +1,7 @@
 """Holds and deadlines once clocks that were ahead have been set right."""
 
 import time
+from datetime import datetime
 
 from rigs.clocks import clocks_off_by, stamp
 from rigs.holds import add_payee, answer, decide, funds, hold, pay, payment, statuses
@@ -30,9 +31,12 @@ def test_a_hold_expires_and_not_before_its_time(site):
     expect(time.monotonic() - began >= 1, "it to last its second", "less")
     assert statuses(decide(service, ["long"])) == ["settled"]
     assert funds(service) == (-2, 0)
-    # With no hold open the time stands still, so that the clocks catch up as soon as they can.
-    first, second = (pay(service, [payment(id)])[0]["time"] for id in ("first", "second"))
-    assert first == second
+    # With no hold open it goes on too, so that orders expire, but lets the clocks catch up.
+    began, (first,) = time.monotonic(), pay(service, [payment("first")])
+    time.sleep(0.5)
+    (second,), passed = pay(service, [payment("second")]), time.monotonic() - began
+    step = datetime.fromisoformat(second["time"]) - datetime.fromisoformat(first["time"])
+    assert 0.2 <= step.total_seconds() <= passed / 2 + 0.05
 
 
 @known_issue("a limit: a deadline that the ledger's time has passed stays passed")

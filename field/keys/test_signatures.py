@@ -112,6 +112,8 @@ def test_a_ledger_whose_time_has_leapt_takes_orders_that_are_dated_by_it(site):
     desk = Desk(service, site.dir / "desk")
     assert desk.run(*PAY, "--id", "exempt").ok
     service.operate("policy", "--require-signatures", "all")
+    # The keepers then confirm no time for such ids.
+    service.operate("policy", "--forget-ids-after", 400)
     assert code(desk.run(*PAY, "--id", "command")) == "order_untimely"
     assert desk.run(*PAY, "--id", "command", "--sign-ahead", 7200).ok
     with desk.client(sign_ahead=7200) as bank:

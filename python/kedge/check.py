@@ -85,7 +85,7 @@ class Caller:
 
         def confirms(url: str) -> bool | None:
             with suppress(Answered, Halted), self.connect(url, None) as node:
-                key = _key_of(node)
+                key = key_of(node)
                 for identity, own in listed:
                     if own == key and _is_under(node, identity):
                         reply = node.send("/v1/checkpoint")
@@ -179,7 +179,7 @@ class Check:
         is_about_key = refusal.code in ("unknown_key", "forbidden")
         if is_about_key and refusal.status in (401, 403):
             if self._under.names_roster:
-                return not self._trust.rules_out(_key_of(self.link))
+                return not self._trust.rules_out(key_of(self.link))
             return _is_named_replica(self.link)
         return refusal.status == 503
 
@@ -257,7 +257,7 @@ class Check:
         would pass for one.
         """
         if identity.names_roster:
-            return self._trust.rank(_key_of(node))
+            return self._trust.rank(key_of(node))
         return "replica" if _is_named_replica(node) else "other"
 
     def _reach(self, held: Identity) -> bool:
@@ -407,7 +407,7 @@ def _is_under(node: Link, identity: Identity) -> bool:
 def _check_admitted(node: Link, identity: Identity) -> None:
     """A mirror's certificate outlasts its revocation, and its replies are not signed. A thief of
     its key would give a bank any balance, beside a checkpoint that it had copied."""
-    key, challenge, asked_at = _key_of(node), secrets.token_bytes(32), time.monotonic()
+    key, challenge, asked_at = key_of(node), secrets.token_bytes(32), time.monotonic()
     response = node.send(f"/v1/nodes/{key}?challenge={challenge.hex()}")
     with suppress(ValueError, LookupError, TypeError):
         signed = bytes.fromhex(response.json()["signed"])
@@ -421,7 +421,7 @@ def _check_admitted(node: Link, identity: Identity) -> None:
     )
 
 
-def _key_of(node: Link) -> str:
+def key_of(node: Link) -> str:
     key = x509.load_der_x509_certificate(node.certificate).public_key()
     spki = key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
     return hashlib.sha256(spki).hexdigest()

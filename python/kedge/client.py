@@ -44,7 +44,7 @@ from kedge.model import (
     Statement,
     StatementStream,
 )
-from kedge.orders import Author
+from kedge.orders import MOST_REDATINGS, Author
 from kedge.places import Places
 from kedge.rejections import Rejections
 from kedge.route import Route, is_write
@@ -122,7 +122,7 @@ class Client(ById):
         self._patience = patience
         self._places = Places()
         self._rejections = Rejections(self._trust.folder, files.state)
-        self._author = Author(credentials.key, self._trust.folder, int(sign_ahead))
+        self._author = Author(credentials.key, caller, int(sign_ahead))
 
     def __enter__(self) -> Self:
         return self
@@ -319,7 +319,7 @@ class Client(ById):
         deadline = began + self._patience + hold
         in_doubt, is_repeated, stay = False, False, 0.0
         precondition = "new" if data is not None and path in CONDITIONAL else None
-        order, previous, has_changed_signer, has_changed_date = None, None, False, False
+        order, previous, has_changed_signer, redatings = None, None, False, 0
         while node := route.connect(began, deadline):
             sent_at, signer = time.monotonic(), node.signer
             headers = {"Kedge-Precondition": precondition} if precondition else {}
@@ -353,10 +353,10 @@ class Client(ById):
                     continue
                 if (
                     response.code == "order_untimely"
-                    and self._author.follow(response.json()["error"].get("now"))
-                    and not has_changed_date
+                    and redatings < MOST_REDATINGS
+                    and self._author.follow(order, response.json()["error"].get("now"), sent_at)
                 ):
-                    order, has_changed_date = None, True
+                    order, redatings = None, redatings + 1
                     continue
                 if response.is_definite:
                     refusal = _refusal(response)

@@ -124,9 +124,9 @@ pub struct Settings {
     pub hardware_key: Option<Arc<dyn SigningKey>>,
     /// Date orders up to this many seconds ahead of this machine's clock, or behind it if negative.
     ///
-    /// That gets them taken by a ledger whose time has leapt. It is 0, and no replica's word goes beyond it,
-    /// because an intruder can keep an order that is dated ahead until its ids are forgotten. Set it only
-    /// on the operators' word (journal/decisions/signing-clients.md).
+    /// A client follows a ledger whose time is wrong by itself, if most keepers confirm that time. This is for
+    /// what they cannot confirm, such as an id that may be forgotten. It is 0, because such an id can then pay
+    /// twice after a break-in. Set it only on the operators' word (journal/decisions/signing-by-the-ledgers-time.md).
     pub sign_ahead: i64,
     /// How long a call goes on trying. With zero, it makes one attempt.
     pub patience: Duration,

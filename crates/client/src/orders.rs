@@ -3,23 +3,26 @@
 //! A second order for one request is as harmless as a second attempt: its ids, or its turn on a
 //! channel, are the same. Changes have neither, so an order of changes works once, and each attempt has its own.
 
+mod dating;
+
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use hyper::header::HeaderValue;
 use kedge_books::{AccountChange, Change, Instruction, NewAccount, PaymentId, Request};
 use kedge_trust::{Epoch, Order, Scope, Seed, SignedOrder, Time};
-use kedge_wire::{DecisionsRequest, PaymentsRequest, Signer};
+use kedge_wire::{DecisionsRequest, ORDER_LIFE, PaymentsRequest, Signer, suits};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+pub(crate) use self::dating::HeldDate;
 use crate::Client;
 use crate::trust::Era;
 use crate::write::Write;
 
-/// An intruder can leave the ledger's time ten minutes ahead, and an order must outlast that.
-const LIFE: Duration = Duration::from_secs(30 * 60);
+/// The clocks may be set between a refusal and the next attempt.
+pub(crate) const MOST_REDATINGS: u32 = 3;
 const RENEWED_AFTER: Duration = Duration::from_secs(15 * 60);
 
 /// What a write asks for.
@@ -55,6 +58,17 @@ impl Asked<'_> {
         }
     }
 
+    fn has_undated_ids(self) -> bool {
+        match self {
+            Self::Payments(request) => {
+                let mut ids = request.payments.iter().filter_map(|it| it.id);
+                ids.any(|id| id.date().is_none())
+            }
+            Self::Cancellation(id) => id.date().is_none(),
+            _ => false,
+        }
+    }
+
     fn works_once(self) -> bool {
         matches!(
             self,
@@ -80,10 +94,10 @@ impl Sealed {
     }
 }
 
-/// How far orders are dated ahead of this machine's clock, in milliseconds.
+/// How far orders are dated ahead of this machine's clock without the keepers' word, in milliseconds.
 ///
-/// A ledger's time that has leapt stands still until the clocks catch up. So a fixed offset would be too
-/// large after ten minutes. It follows the ledger's word, but never beyond what the bank has allowed.
+/// The ledger's time falls back into step, so a fixed offset would soon be too large. It follows a
+/// replica's word, but never beyond what the bank has allowed.
 pub(crate) struct Ahead {
     most: i64,
     current: AtomicI64,
@@ -100,11 +114,10 @@ impl Ahead {
         Time::from_millis((clock.millis()).saturating_add_signed(self.current.load(Relaxed)))
     }
 
-    /// Takes in the `ledger`'s time, from the refusal of an order. Says whether a new order may help.
-    pub(crate) fn follow(&self, ledger: Time, clock: Time) -> bool {
+    /// Takes in the `ledger`'s time, from the refusal of an order.
+    fn follow(&self, ledger: Time, clock: Time) {
         let ahead = ledger.millis() as i64 - clock.millis() as i64;
         (self.current).store(ahead.clamp(self.most.min(0), self.most.max(0)), Relaxed);
-        self.most != 0
     }
 }
 
@@ -138,13 +151,13 @@ impl Client {
             return Ok(());
         };
         signer.scope = self.scope(era, signer.scope)?;
-        let signed = self.sign_ahead.date(SystemTime::now().into());
+        let signed = self.date_for(asked);
         if !asked.works_once()
             && (write.order.as_ref()).is_some_and(|it| it.will_do(&signer, signed))
         {
             return Ok(());
         }
-        let expires = Time::from_millis(signed.millis() + LIFE.as_millis() as u64);
+        let expires = Time::from_millis(signed.millis() + ORDER_LIFE);
         let (seed, request) = (Seed::generate(), asked.request(&signer));
         let (scope, times) = (signer.scope, (signed, expires));
         let order = request.and_then(|it| order_for(it, (scope, times, &seed), write));
@@ -162,6 +175,26 @@ impl Client {
             signed,
         });
         Ok(())
+    }
+
+    fn date_for(&self, asked: Asked<'_>) -> Time {
+        let confirmed = self.route.transport.date.get();
+        match confirmed.filter(|it| it.may_date(asked.has_undated_ids())) {
+            Some(confirmed) => confirmed.time,
+            None => self.sign_ahead.date(SystemTime::now().into()),
+        }
+    }
+
+    /// Takes in the `time` in the refusal of an attempt that `began` then. Says whether a new order may help.
+    pub(crate) async fn follow_time(
+        &self,
+        asked: Asked<'_>,
+        time: Time,
+        (began, limit): (Instant, Duration),
+    ) -> bool {
+        self.sign_ahead.follow(time, SystemTime::now().into());
+        self.route.transport.confirm_date(time, began, limit).await;
+        suits(time, self.date_for(asked))
     }
 
     /// A bank uses one key for a test copy too. An intruder there says that it is the real service, and

@@ -16,7 +16,7 @@
 //! A pause ends as soon as a node that has not failed since says that it leads, or that it commits.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use bytes::Bytes;
@@ -26,7 +26,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::connection::{Failure, LONG_BYTES};
-use crate::orders::{Asked, Unsigned};
+use crate::orders::{Asked, MOST_REDATINGS, Unsigned};
 use crate::pulse::{LONGEST_SILENCE, Length};
 use crate::route::{self, Node, NodeShowed};
 use crate::transport::{Checked, MIRRORS_ARE_NOT_TRUSTED};
@@ -144,7 +144,7 @@ impl Client {
         let (started, writes) = (course.started, is_write(body.as_ref()));
         let needs_replica = writes || !self.trusts_mirrors;
         let mut pauses = Pauses::default();
-        let (mut has_changed_signer, mut has_changed_date) = (false, false);
+        let (mut has_changed_signer, mut redatings) = (false, 0);
         let mut request = Request {
             path,
             body,
@@ -204,10 +204,10 @@ impl Client {
             if let Failure::Answered { problem, .. } = &failure
                 && failure.code() == Some(Code::OrderUntimely)
                 && let Some((ledger, write)) = problem.now.as_deref().zip(request.body.as_mut())
-                && self.sign_ahead.follow(*ledger, SystemTime::now().into())
-                && !std::mem::replace(&mut has_changed_date, true)
+                && let Some(asked) = asked.filter(|_| redatings < MOST_REDATINGS)
+                && self.follow_time(asked, *ledger, (began, limit)).await
             {
-                write.order = None;
+                (write.order, redatings) = (None, redatings + 1);
                 continue;
             }
             let was_asking = request.body.as_ref().is_some_and(Write::is_asking);

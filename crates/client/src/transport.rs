@@ -17,7 +17,7 @@ use crate::connection::{Connection, Failure, Reply, Versions};
 use crate::flight::Flight;
 use crate::follow::Pass;
 use crate::key::Key;
-use crate::orders::HeldScope;
+use crate::orders::{HeldDate, HeldScope};
 use crate::pace::Pace;
 use crate::pulse::{Length, Pulse};
 use crate::route::parse;
@@ -41,6 +41,7 @@ pub(crate) struct Transport {
     /// The caller's own.
     pub(crate) key: Key,
     pub(crate) scope: HeldScope,
+    pub(crate) date: HeldDate,
     pub(crate) pace: Arc<Pace>,
     pulses: Mutex<HashMap<Authority, Arc<Pulse>>>,
     tls: tls::Connector,
@@ -70,6 +71,7 @@ impl Transport {
             tls: tls::Connector::new(&key),
             key,
             scope: HeldScope::default(),
+            date: HeldDate::default(),
             trust: Arc::new(Trust::open(settings)?),
             given: (settings.urls.iter().map(|url| parse(url))).collect::<Result<_, _>>()?,
             pace: Arc::default(),

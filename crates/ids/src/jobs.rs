@@ -131,6 +131,11 @@ impl Ids {
         status.alarms.extend(alarms);
     }
 
+    /// Whether the sealed history may have forgotten an id. `None` until it runs.
+    pub fn has_forgotten(&self) -> Option<bool> {
+        Some(self.view()?.sealed.forgotten_before().is_some())
+    }
+
     /// `None` until it runs.
     fn status(&self) -> Option<IdStatus> {
         let (view, held) = (self.view()?, self.0.shelf.all());

@@ -6,4 +6,5 @@ pub mod host;
 pub mod keeper;
 mod opening;
 pub mod replica;
+mod running_time;
 mod sealed_history;

@@ -48,6 +48,7 @@ requests! {
         Past(AskPast) -> (Answer, Past),
         Withdrawal(AskWithdrawal) -> Option<SignedWithdraw>,
         Witnessed(AskWitnessed) -> Option<Checkpoint>,
+        GreetTimed(GreetTimed) -> (Greeted, Time),
     }
 }
 
@@ -185,12 +186,16 @@ pub struct Probe;
 pub struct HasHistory;
 
 /// Another keeper, under any identity, has its start stored and asks how this one stands.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Greet {
     pub start: Start,
     /// A point of some history, about which it asks.
     pub point: Checkpoint,
 }
+
+/// The same from version 5 on. The other keeper adds the latest time that it allows a block.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GreetTimed(pub Greet);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Greeted {

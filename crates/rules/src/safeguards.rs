@@ -122,8 +122,10 @@ pub enum Safeguard {
     OwnLeavesAreJudged,
     /// It signs no digest of a state, or hash of a run, but one that it has worked out.
     KeepersSignOnlyTheirOwnDigests,
-    /// It waits with a block that is dated far ahead of its clock.
+    /// It waits with a block that is dated far ahead of the clocks.
     LeapsWait,
+    /// Its own clock is not enough for that.
+    LeapsNeedAMajority,
     /// A leader dates no block so.
     LeadersHeedTheKeepersClocks,
 }

@@ -4,6 +4,7 @@
 //! Replies allow them, so that a client keeps working with a later node.
 
 mod checkpoint;
+mod dating;
 mod days;
 pub mod files;
 mod gathered;
@@ -17,6 +18,7 @@ mod status;
 pub mod tcp;
 
 pub use checkpoint::*;
+pub use dating::*;
 pub use days::*;
 pub use gathered::Gathered;
 pub use kedge_books::limits::MAX_ITEMS;

@@ -100,6 +100,9 @@ pub struct Status {
     /// Only the leader of a service with keepers gives this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub keepers: Option<KeepersHeard>,
+    /// Only the leader gives this, and a keeper that counts and is not fenced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ledger_time: Option<crate::LedgerTime>,
     /// The directory's version as this node has applied it, which nobody has confirmed.
     #[serde(default)]
     pub directory_version: u64,
@@ -210,6 +213,7 @@ impl Status {
             can_commit: false,
             keeper: None,
             keepers: None,
+            ledger_time: None,
             directory_version: 0,
             open_since: None,
             message: None,

@@ -8,15 +8,13 @@ import base64
 import json
 import secrets
 import struct
-import time
 from dataclasses import dataclass, replace
-from datetime import datetime
 from pathlib import Path
 
+from kedge.check import Caller
 from kedge.model import Scope
-from kedge.orders import items
+from kedge.orders import dating, items
 from kedge.transport import Link, NotSent, Signer
-from kedge.trust.folder import Folder
 
 try:
     from kedge.orders.signature import key_in, root_of
@@ -27,6 +25,8 @@ except ImportError as error:
 
 LIFE = 30 * 60_000
 """An intruder can leave the ledger's time ten minutes ahead, and an order must outlast that."""
+MOST_REDATINGS = 3
+"""The clocks may be set between a refusal and the next attempt."""
 RENEWED_AFTER = 15 * 60_000
 MALFORMED = (ValueError, TypeError, LookupError, AttributeError, OverflowError, struct.error)
 
@@ -37,13 +37,15 @@ class Order:
     signer: Signer
     signed: int
     works_once: bool
+    has_undated_ids: bool
 
 
 class Author:
     """Signs for one client. `why_not` says what last kept it from that."""
 
-    def __init__(self, key: Path, folder: Folder, ahead: int) -> None:
-        self._path, self._folder = key, folder
+    def __init__(self, key: Path, caller: Caller, ahead: int) -> None:
+        self._path, self._folder = key, caller.trust.folder
+        self._confirmed = dating.HeldDate(caller)
         self._ahead = self._most_ahead = 1000 * ahead
         self._scope: tuple[int, Scope] | None = None
         self._key: tuple[Link, bytes] | None = None
@@ -60,16 +62,18 @@ class Author:
         if not (on.is_replica and on.signer):
             return None
         signer = replace(on.signer, scope=self._scope_for(on.era, on.signer.scope))
-        now = time.time_ns() // 1_000_000 + self._ahead
-        last = last if last and not last.works_once else None
-        if last and last.signer == signer and 0 <= now - last.signed < RENEWED_AFTER:
-            return last
+        if last and not last.works_once and last.signer == signer:
+            age = self._date(last.has_undated_ids) - last.signed
+            if 0 <= age < RENEWED_AFTER:
+                return last
         try:
             if MISSING:
                 raise ImportError(MISSING)
-            asked = items.of_request(on.signer.bank or "", path, json.loads(data or b"{}"))
+            body = json.loads(data or b"{}")
+            asked = items.of_request(on.signer.bank or "", path, body)
             if not asked:
                 return None
+            now = self._date(has_undated_ids := dating.has_undated_ids(path, body))
             (listed, is_atomic), seed = asked, secrets.token_bytes(32)
             tree = [is_atomic, len(listed), root_of(listed, seed)]
             terms = [now, now + LIFE, bytes.fromhex(previous) if previous else None]
@@ -79,19 +83,27 @@ class Author:
             self.why_not = f"This client could not sign: {error}"
             return None
         headers = {"Kedge-Order": _text(signed), "Kedge-Seed": _text(seed)}
-        return Order(headers, signer, now, works_once)
+        return Order(headers, signer, now, works_once, has_undated_ids)
 
-    def follow(self, ledger_time: str | None) -> bool:
-        """Takes in the time in an order's refusal, and says whether a new order may help.
+    def follow(self, refused: Order | None, ledger_time: str | None, began: float) -> bool:
+        """Takes in the time in the refusal of an attempt that `began` then, and says whether a new
+        order may help.
 
-        A ledger's time that has leapt stands still until the clocks catch up, so a fixed offset
-        would be too large after ten minutes. No word takes it beyond what the bank has allowed.
+        The ledger's time falls back into step, so a fixed offset would soon be too large. No
+        replica's word takes it beyond what the bank has allowed.
         """
-        if not (ledger_time and self._most_ahead):
+        if not (refused and ledger_time):
             return False
-        ahead = int(1000 * (datetime.fromisoformat(ledger_time).timestamp() - time.time()))
-        self._ahead = sorted((0, ahead, self._most_ahead))[1]
-        return True
+        told = dating.millis_of(ledger_time)
+        self._ahead = sorted((0, told - dating.clock(), self._most_ahead))[1]
+        self._confirmed.confirm(told, began)
+        return -dating.NEAR <= told - self._date(refused.has_undated_ids) <= LIFE
+
+    def _date(self, has_undated_ids: bool) -> int:
+        word = self._confirmed.get()
+        if word and (word.keeps_ids or not has_undated_ids):
+            return word.millis
+        return dating.clock() + self._ahead
 
     def _scope_for(self, era: int, told: Scope) -> Scope:
         """A bank uses one key for a test copy too. An intruder there says that it is the real

@@ -67,12 +67,16 @@ class Trust:
             for version, pin in zip(versions, (state.policy, state.keepers), strict=True)
         )
 
+    def keeper_list(self) -> Json | None:
+        """The newest identity's."""
+        listed = (self.successor() or self.folder.state).keepers
+        return listed if listed and listed["identity"] == self.newest().fingerprint else None
+
     def keepers(self) -> list[str]:
         """The URLs of the newest identity's keepers."""
-        identity, listed = self.newest(), (self.successor() or self.folder.state).keepers
-        if listed and listed["identity"] == identity.fingerprint:
+        if listed := self.keeper_list():
             return [keeper["url"] for keeper in listed["keepers"]]
-        return list(identity.keeper_urls)
+        return list(self.newest().keeper_urls)
 
     def has_crossed(self, epoch: int) -> bool:
         """Whether the loss that began `epoch` was followed by proof, and not by a decision."""

@@ -26,7 +26,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kedge_successor::{Lead, Verified};
-use kedge_trust::{Anchor, BanksFollow, Checkpoint, Epoch, Fingerprint, RosterEntry};
+use kedge_trust::{Anchor, BanksFollow, Checkpoint, Epoch, Fingerprint, KeeperList, RosterEntry};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
@@ -237,6 +237,11 @@ impl Trust {
         self.belief.lock().replicas().to_vec()
     }
 
+    /// The newest identity's list of keepers, if one has verified.
+    pub(crate) fn keepers(&self) -> Option<KeeperList> {
+        self.belief.lock().keepers().cloned()
+    }
+
     /// The newest identity's nodes, unless they are as at `since`.
     pub(crate) fn listed(&self, since: &mut Option<u64>) -> Option<Listed> {
         let belief = self.belief.lock();
@@ -370,10 +375,14 @@ impl Belief {
         policy.map_or(&[], |policy| &policy.spares)
     }
 
-    fn keeper_urls(&self) -> Vec<String> {
+    fn keepers(&self) -> Option<&KeeperList> {
         let onward = self.successor.as_ref().and_then(Lead::keepers);
         let list = onward.or(self.state.pins.keepers.as_ref());
-        match list.filter(|list| list.identity == self.newest().fingerprint()) {
+        list.filter(|list| list.identity == self.newest().fingerprint())
+    }
+
+    fn keeper_urls(&self) -> Vec<String> {
+        match self.keepers() {
             Some(list) => list.keepers.iter().map(|it| it.url.clone()).collect(),
             None => self.newest().keeper_urls(),
         }

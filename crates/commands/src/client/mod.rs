@@ -32,6 +32,7 @@ mod targets;
 mod transactions;
 mod verdict;
 mod waits;
+mod wrong_time;
 
 use crate::output::Output;
 

@@ -8,6 +8,7 @@ use serde::Serialize;
 use super::keeper_health;
 use super::machines::Machines;
 use super::site_losses::{self, SiteLoss};
+use super::wrong_time::WrongTime;
 
 /// A node that was asked.
 pub struct Witness<'a> {
@@ -67,9 +68,12 @@ impl StatusSummary {
         let is_overruled =
             |it: &Status| it.role == Role::Mirror && !with(&[Role::Leader]).is_empty();
         let can_commit = (nodes.iter().filter_map(Witness::confirming)).any(|it| !is_overruled(it));
-        let (words, failures_survived) = match can_commit {
-            true => margin(&replicas, machines, by_keepers),
-            false => (stopped(&replicas), None),
+        let time = WrongTime::of(&replicas, listing).filter(|_| can_commit);
+        let refusal = time.as_ref().and_then(WrongTime::refusal);
+        let (words, failures_survived) = match (can_commit, refusal.clone()) {
+            (true, None) => margin(&replicas, machines, by_keepers),
+            (true, Some(words)) => (words, None),
+            (false, _) => (stopped(&replicas), None),
         };
         // While nothing commits, no spare can confirm that it is current, and none falls behind.
         let is_warm = |node: &Witness| {
@@ -80,6 +84,7 @@ impl StatusSummary {
         let first = std::iter::once(words).chain(keeper_health::in_words(nodes, listing, machines));
         let unsigned = listing.and_then(|it| it.signatures.as_ref().map(Unsigned::of));
         let sentences = [
+            time.as_ref().and_then(WrongTime::warning),
             site_losses::in_words(&losses),
             count_of(spares.map(|it| (it.name, is_warm(it))), "spares are warm"),
             count_of(
@@ -105,7 +110,7 @@ impl StatusSummary {
         Self {
             words: sentences.join(" "),
             sentences,
-            can_commit,
+            can_commit: can_commit && refusal.is_none(),
             failures_survived,
             site_losses: losses,
             unsigned,

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use kedge_books::{Change, Request};
-use kedge_protocol::{Confirm, Confirmed, Horizon, Refusal};
+use kedge_protocol::{Confirm, Confirmed, Horizon, Refusal, Removals};
 use kedge_trust::Time;
 use tokio::time::{Instant, sleep};
 
@@ -23,6 +23,8 @@ const SOON: Duration = Duration::from_secs(1);
 const PAYMENT_TIMEOUT: Duration = Duration::from_millis(20);
 /// How long the clocks are given to reach a time that may have passed.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// An order that is dated so much earlier still has nearly all its life.
+const NEAR_MILLIS: u64 = 60_000;
 const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Engine {
@@ -90,12 +92,21 @@ impl Engine {
         }
     }
 
+    /// Has the keepers hold a block near `now`, by which an order has just expired. Its author signs by a
+    /// time ahead of his clock only once they do.
+    pub(super) async fn settle_expiry(&self, now: Time) {
+        let near = now.millis().saturating_sub(NEAR_MILLIS);
+        let _the_refusal_stands = self.record_passing(Time::from_millis(near)).await;
+    }
+
     /// Records that `time` has passed. A late answer may yet have the leaf dated before it.
     async fn record_passing(&self, time: Time) -> Result<(), Refusal> {
         let leaf = Request::Changes(vec![Change::TimePassed]);
         let _turn = self.core.stamps.settling.lock().await;
         if self.view(|view| view.time()).await < time {
-            let recorded = self.submit(self.core.host.setup.key, leaf).await;
+            let recorded = self
+                .propose(self.core.host.setup.key, leaf, None, Removals::Forced)
+                .await;
             recorded.map_err(|_| Refusal::no_leader())?;
         }
         Ok(())

@@ -52,13 +52,17 @@ impl Engine {
             removals,
             ..
         } = asked;
-        match removals == Removals::Checked && request.removes_a_log_holder() {
+        let done = match removals == Removals::Checked && request.removes_a_log_holder() {
             true => Box::pin(self.propose_checked(key, request, precondition)).await,
             false => {
                 self.propose(key, request, precondition, Removals::Forced)
                     .await
             }
+        }?;
+        if let Reply::OrderRefused(OrderFault::Expired, now) = done.reply {
+            Box::pin(self.settle_expiry(now)).await;
         }
+        Ok(done)
     }
 }
 

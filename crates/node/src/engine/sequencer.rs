@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kedge_books::{Directory, Reply, Request, Signer};
+use kedge_books::{Change, Directory, Reply, Request, Signer};
 use kedge_local::machine::{self, Machine, Responder, next_index};
 use kedge_protocol::{Acknowledgement, Refusal};
 use kedge_store::{Entry, EntryId};
@@ -183,12 +183,12 @@ impl Tip {
 
     /// Whether the next block would begin with the closing of a business day.
     fn ends_day(&self, core: &Core) -> bool {
-        let now = || core.time_after(self.time, self.next_expiry.is_some());
+        let now = || core.time_after(self.time);
         (self.next_closing).is_some_and(|due| due <= self.time.max(now()))
     }
 
     fn has_late_hold(&self, core: &Core) -> bool {
-        (self.next_expiry).is_some_and(|first| first <= core.time_after(self.time, true))
+        (self.next_expiry).is_some_and(|first| first <= core.time_after(self.time))
     }
 }
 
@@ -298,7 +298,11 @@ async fn lead(
             }
             None => {
                 let fill = engine.core.log.window.read().fill();
-                closing.due(fill, &tip.directory)
+                closing.due(fill, &tip.directory).or_else(|| {
+                    let is_due =
+                        in_flight.is_empty() && engine.core.must_record_time(tip.time, last_made);
+                    is_due.then(|| Request::Changes(vec![Change::TimePassed]))
+                })
             }
         };
         // Nothing is released before the term's first block, so that one waits for no request.
@@ -361,8 +365,7 @@ async fn lead(
         let execute = move |machine: &mut Machine| {
             // A new leader's entries may have arrived meanwhile.
             let signer = core.signer().filter(|_| machine.tip() == Some(previous))?;
-            let is_hold_open = machine.executor.next_expiry().is_some();
-            let stamp = core.stamp(machine.executor.state().time(), is_hold_open);
+            let stamp = core.stamp(machine.executor.state().time());
             let now = stamp.time.max(machine.executor.state().time());
             if !is_own && machine.executor.is_expiry_due(now) {
                 batch.requests.insert(0, Request::Expire);

@@ -12,10 +12,12 @@ use std::time::Duration;
 use kedge_books::{Directory, Member, Stamp};
 use kedge_protocol::Reading;
 use kedge_rules::clocks::Clocks;
-use kedge_rules::keepers::verdict::latest_time_of;
+use kedge_rules::keepers::Answer;
+use kedge_rules::keepers::times::{LONGEST_LEAP, allowed_by_most};
 use kedge_rules::safeguards::Safeguard::LeadersHeedTheKeepersClocks;
 use kedge_store::ReplicaId;
 use kedge_trust::{Format, Time};
+use kedge_wire::LedgerTime;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -23,13 +25,19 @@ use tokio::time::{Instant, sleep};
 
 use super::Core;
 use crate::host::Setup;
+use crate::running_time::RunningTime;
 
 /// A replica that has been silent this long has no say in the time.
 const READING_LIFE: Duration = Duration::from_secs(3600);
+/// A keeper that has been silent this long has no say in it either, if enough others have.
+const LIMIT_LIFE: Duration = Duration::from_secs(1);
 /// How long a new leader waits for a further clock, when those that it has heard disagree.
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a new leader waits to hear that it may upgrade, before it writes the older format.
 const FORMAT_TIMEOUT: Duration = Duration::from_millis(100);
+const LONGEST_UNRECORDED: Duration = Duration::from_secs(30);
+/// Twice this, and a bank whose clock is right has its orders refused as early.
+const LONGEST_LAG_MILLIS: u64 = 5 * 60_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A follower's reading, which it took at some moment between `asked` and `came`.
@@ -43,12 +51,14 @@ struct Heard {
 pub struct Stamps {
     /// Each follower's last.
     readings: Mutex<BTreeMap<ReplicaId, Heard>>,
-    /// The latest time and format that each keeper takes, and when it said so.
-    keepers: Mutex<BTreeMap<ReplicaId, (Reading, Instant)>>,
+    /// Each keeper's last.
+    keepers: Mutex<BTreeMap<ReplicaId, Reading>>,
+    /// The latest time that each keeper took when it last counted. Until then it has not heard its fellows.
+    limits: Mutex<BTreeMap<ReplicaId, RunningTime>>,
     /// Held while a leaf that makes a time final is on its way, so that other reads share it.
     pub settling: tokio::sync::Mutex<()>,
-    /// While a hold is open: a time of the ledger's, and when this leader first saw it.
-    paced_from: Mutex<Option<(Time, Instant)>>,
+    /// A time of the ledger's, since this leader first saw it.
+    paced_from: Mutex<Option<RunningTime>>,
     secrets: Mutex<StdRng>,
 }
 
@@ -57,6 +67,7 @@ impl Stamps {
         Self {
             readings: Mutex::default(),
             keepers: Mutex::default(),
+            limits: Mutex::default(),
             settling: Default::default(),
             paced_from: Mutex::default(),
             secrets: Mutex::new(StdRng::from_seed((setup.entropy)())),
@@ -67,28 +78,26 @@ impl Stamps {
     pub fn forget(&self) {
         self.readings.lock().clear();
         self.keepers.lock().clear();
+        self.limits.lock().clear();
         *self.paced_from.lock() = None;
     }
 
-    pub fn note_keeper(&self, keeper: ReplicaId, latest: Reading) {
-        self.keepers.lock().insert(keeper, (latest, Instant::now()));
+    pub fn note_keeper(&self, answer: &Answer, latest: Reading) {
+        self.keepers.lock().insert(answer.keeper, latest);
+        if answer.counts {
+            self.limits.lock().insert(answer.keeper, latest.time.into());
+        }
     }
 
     /// The earliest time for the block after one of the time `last`, whatever the clocks read.
     ///
     /// Most clocks are a year ahead for one payment, and are set right. If the ledger's time stood still
-    /// until they reached it, a hold of seven seconds would keep its funds for a year. So while a hold is
-    /// open, that time goes on at half speed: no hold ends early, and the clocks still catch up.
-    fn paced(&self, last: Time, is_hold_open: bool) -> Time {
-        let reached = |(time, since): &(Time, Instant)| {
-            Time::from_millis(time.millis() + since.elapsed().as_millis() as u64 / 2)
-        };
+    /// until they reached it, a hold of seven seconds would keep its funds for a year, and an order would
+    /// be good as long. So that time goes on at half speed: nothing ends early, and the clocks still catch up.
+    fn paced(&self, last: Time) -> Time {
         let mut from = self.paced_from.lock();
-        from.take_if(|from| !is_hold_open || reached(from) < last);
-        match is_hold_open {
-            true => reached(from.get_or_insert((last, Instant::now()))),
-            false => Time::UNSET,
-        }
+        from.take_if(|from| from.at_half_speed() < last);
+        from.get_or_insert(last.into()).at_half_speed()
     }
 }
 
@@ -107,50 +116,88 @@ impl Core {
     }
 
     /// The stamp for a block that follows one whose time is `last`.
-    pub(super) fn stamp(&self, last: Time, is_hold_open: bool) -> Stamp {
+    pub(super) fn stamp(&self, last: Time) -> Stamp {
         Stamp {
-            time: self.time_after(last, is_hold_open),
+            time: self.time_after(last),
             secret: self.stamps.secrets.lock().random(),
         }
     }
 
     /// The time of [`Self::stamp`].
-    pub(super) fn time_after(&self, last: Time, is_hold_open: bool) -> Time {
-        let now = self.clocks().map_or(last, |clocks| clocks.choose(last));
-        let latest = self.latest_for_keepers().unwrap_or(last);
-        now.max(self.stamps.paced(last, is_hold_open)).min(latest)
+    pub(super) fn time_after(&self, last: Time) -> Time {
+        self.time_by(self.clocks().map_or(last, |it| it.choose(last)), last)
     }
 
-    /// The latest time that the keepers take now, once any has been heard.
+    fn time_by(&self, clocks: Time, last: Time) -> Time {
+        let latest = self.latest_for_keepers().unwrap_or(last);
+        clocks.max(self.stamps.paced(last)).min(latest)
+    }
+
+    /// Whether a leaf must record that the time has gone on without the clocks, since a block of the time `last`
+    /// was `made`.
+    ///
+    /// Only the ledger keeps that progress through a restart. A new leader would take the time back to the
+    /// last block, and keepers would wait with the next for as long as the ledger had been quiet.
+    pub(super) fn must_record_time(&self, last: Time, made: Instant) -> bool {
+        let is_without = |clocks: Clocks| {
+            let clocks = clocks.choose(last);
+            let now = self.time_by(clocks, last);
+            now != clocks && now.millis() > last.millis() + 1000
+        };
+        made.elapsed() >= LONGEST_UNRECORDED && self.clocks().is_some_and(is_without)
+    }
+
+    /// The latest time that the keepers take now, once a majority has been heard.
+    ///
+    /// A silent keeper's limit stands still, since its pace does if it is down.
     pub(super) fn latest_for_keepers(&self) -> Option<Time> {
         let lists = self.log.release.keeper_lists();
         if lists.voters().is_empty() || !LeadersHeedTheKeepersClocks.is_kept() {
             return Some(Time::MAX);
         }
-        let now = |(id, (latest, heard)): (&ReplicaId, &(Reading, Instant))| {
-            (
-                *id,
-                Time::from_millis(latest.time.millis() + heard.elapsed().as_millis() as u64),
-            )
+        let limits = self.stamps.limits.lock();
+        let heard_within = |life| {
+            let heard = limits.iter().filter(|(_, it)| it.age() < life);
+            let now = heard.map(|(id, it)| (*id, it.after(it.age().min(LIMIT_LIFE))));
+            allowed_by_most(&lists, &Vec::from_iter(now))
         };
-        latest_time_of(
-            &lists,
-            &Vec::from_iter(self.stamps.keepers.lock().iter().map(now)),
-        )
+        heard_within(LIMIT_LIFE).or_else(|| heard_within(Duration::MAX))
     }
 
-    /// The alarm of a leader whose blocks are dated by the keepers' clocks.
+    /// `None` until this leader has heard the clocks.
+    pub(super) fn ledger_time(&self) -> Option<LedgerTime> {
+        let paced = (*self.stamps.paced_from.lock())?.at_half_speed();
+        let clocks = self.clocks()?.choose(paced);
+        let is_set = self.directory.load().forget_ids_after().is_some();
+        Some(LedgerTime {
+            time: clocks.min(self.latest_for_keepers()?).max(paced),
+            keeps_ids: !is_set && !self.ledger.ids.has_forgotten()?,
+        })
+    }
+
+    /// The alarm of a leader whose voters' clocks are far from the keepers'.
     pub(super) fn alarm_of_clocks(&self) -> Option<String> {
         let (now, latest) = (
             self.clocks()?.choose(Time::UNSET),
-            self.latest_for_keepers()?,
+            self.latest_for_keepers().filter(|it| *it < Time::MAX)?,
         );
-        (now > latest).then(|| {
-            format!(
+        let lag = latest.millis().saturating_sub(now.millis() + LONGEST_LEAP);
+        // The limit for a ledger that is ahead of every clock says nothing of the keepers'.
+        let paced = (*self.stamps.paced_from.lock())?.at_half_speed();
+        let is_paced = paced.millis() > now.millis() + LONGEST_LEAP;
+        if now > latest {
+            Some(format!(
                 "most replicas' clocks read {now}, far ahead of most keepers', so new transactions are \
                  dated {latest}. Set the clocks that are wrong"
-            )
-        })
+            ))
+        } else {
+            (lag > LONGEST_LAG_MILLIS && !is_paced).then(|| {
+                format!(
+                    "the replicas' clocks date new transactions {now}, far behind most keepers' \
+                     clocks. Set the clocks that are wrong"
+                )
+            })
+        }
     }
 
     /// The format that a ledger in `format`, with that `directory`, must move to now: the newest, once
@@ -179,7 +226,7 @@ impl Core {
                 .filter(|_| !self.chain.is_drill())
                 .map(id),
         );
-        let of_keeper = |id| self.stamps.keepers.lock().get(&id).map(|(it, _)| *it);
+        let of_keeper = |id| self.stamps.keepers.lock().get(&id).copied();
         let readings = replicas.into_iter().map(|id| self.reading_of(id));
         (readings.chain(keepers.into_iter().map(of_keeper))).map(|it| Some(it?.newest_format))
     }

@@ -6,8 +6,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use kedge_protocol::keeper::{
     AgreeToChange, AskEntries, AskLineage, AskPast, AskWithdrawal, AskWitnessed, AwaitSilence,
-    FindIds, Greet, HasHistory, Introduce, Keep, KeepTimed, KeeperCall, Plea, Probe, VouchFor,
-    VouchForPolicy,
+    FindIds, Greet, GreetTimed, HasHistory, Introduce, Keep, KeepTimed, KeeperCall, Plea, Probe,
+    VouchFor, VouchForPolicy,
 };
 use kedge_protocol::{
     AskHoldings, Call, FetchEntries, Reading, Refusal, ReplicaCall, Reply, Request,
@@ -40,8 +40,9 @@ impl Keeper {
             }
             Call::Keeper(identity, KeeperCall::KeepTimed(KeepTimed(keep))) => {
                 let answer = self.keep_for((caller, was_known), identity, keep).await;
-                let latest = Reading::at(self.latest_time());
-                Some(async move { KeepTimed::reply(Ok((answer.await?, latest))) }.boxed())
+                let keeper = self.clone();
+                let timed = async move { Ok((answer.await?, Reading::at(keeper.latest_time()))) };
+                Some(async { KeepTimed::reply(timed.await) }.boxed())
             }
             // A node that stops may not wait for the answer.
             Call::Keeper(identity, KeeperCall::Plead(plea)) => {
@@ -133,6 +134,10 @@ impl Keeper {
             }
             KeeperCall::Greet(greet) if self.is_fellow(&caller) => {
                 Greet::reply(self.be_greeted(caller, greet).await)
+            }
+            KeeperCall::GreetTimed(GreetTimed(greet)) if self.is_fellow(&caller) => {
+                let greeted = self.be_greeted(caller, greet).await?;
+                GreetTimed::reply(Ok((greeted, self.allowed_time())))
             }
             KeeperCall::Entries(asked) if self.is_fellow(&caller) => {
                 AskEntries::reply(Ok(self.held(&identity)?.entries(asked).await))

@@ -29,7 +29,7 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const WAKING_INTERVAL: Duration = Duration::from_millis(50);
 /// Rounds are at least this far apart, however the keeper is stirred.
 const LEAST_INTERVAL: Duration = Duration::from_millis(5);
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the rest have to answer, once a majority of the others has.
 const GRACE: Duration = Duration::from_millis(100);
 
@@ -99,10 +99,10 @@ impl Keeper {
     /// Greets the others, asking whether they hold `point`.
     pub(super) async fn greet_all(&self, held: &Held, point: Checkpoint, may_hurry: bool) -> Round {
         let start = self.stance().note.standing.start();
-        let call = &Greet { start, point }.under(held.log.ledger.identity);
+        let (identity, greet) = (held.log.ledger.identity, Greet { start, point });
         let ask = async |fellow: Member| {
             let connection = self.host.connection(&fellow);
-            let greeted = connection.ask(call, CALL_TIMEOUT).await;
+            let greeted = self.greet(&connection, identity, greet).await;
             if greeted.as_ref().is_err_and(|why| !why.is_silence()) {
                 self.introduce_to(&connection).await;
             }

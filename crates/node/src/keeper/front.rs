@@ -121,7 +121,7 @@ impl Service for Keeper {
         let alarming = paused.iter().filter(|(_, is_alarming)| *is_alarming);
         status.alarms.extend(alarming.map(|(why, _)| why.clone()));
         let (paused, life) = (paused.map(|(why, _)| why), self.life.lock());
-        status.alarms.extend(life.alarm_of_leap());
+        status.alarms.extend(life.times.alarm());
         status.alarms.extend(life.unloadable.iter().map(|why| {
             format!(
                 "this keeper cannot load its ledger, and does not count: {why}. Mend its disk, or \
@@ -162,6 +162,8 @@ impl Service for Keeper {
         status.message = (life.not_following.clone().or(life.halted.clone())).or(status.message);
         drop(life);
         status.keeper = Some(standing);
+        let vouching = held.iter().find(|_| standing.counts && !standing.fenced);
+        status.ledger_time = vouching.and_then(|held| held.ledger_time());
         held.inspect(|held| held.upkeep.describe(&mut status));
         status
     }

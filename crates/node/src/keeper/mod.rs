@@ -29,6 +29,7 @@ mod shares;
 mod silence;
 mod supervisor;
 mod tending;
+mod times;
 mod vouching;
 mod witnessing;
 
@@ -42,7 +43,7 @@ use kedge_local::{AppendOnly, LocalLedger, LogReader, Upkeep};
 use kedge_protocol::Refusal;
 use kedge_rules::keepers::End;
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Checkpoint, Fingerprint, KeeperList, Time};
+use kedge_trust::{Anchor, Checkpoint, Fingerprint, KeeperList};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, timeout};
@@ -109,10 +110,7 @@ struct Life {
     stranded_by: Option<Fingerprint>,
     /// Whether it has raised the alarm about entries that no sound leader makes.
     has_refused: bool,
-    /// A time of the ledger's, and since when it has been known. The ledger may keep pace from there.
-    pace: Option<(Time, Instant)>,
-    /// The time of the last block that had to wait, and when that came.
-    leap: Option<(Time, Instant)>,
+    times: times::Times,
     /// How far it has seen a majority hold the log of that identity.
     witnessed: Option<(Fingerprint, Checkpoint)>,
     /// When it first counted, in Unix seconds.

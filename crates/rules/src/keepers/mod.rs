@@ -24,6 +24,7 @@ mod release;
 mod standing;
 #[cfg(test)]
 mod tests;
+pub mod times;
 pub mod unattended;
 pub mod verdict;
 mod waking;

@@ -11,7 +11,7 @@ use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Evidence, Seqno, Time};
 
 use crate::quorum::Quorum;
-use crate::safeguards::Safeguard::{KeepersCopyOnlyFromKeepers, LeapsWait, OwnLeavesAreJudged};
+use crate::safeguards::Safeguard::{KeepersCopyOnlyFromKeepers, OwnLeavesAreJudged};
 
 const DAY_MILLIS: u64 = 24 * 3600 * 1000;
 
@@ -127,36 +127,10 @@ pub fn check_derived(
     Ok(())
 }
 
-/// How many milliseconds a block may be dated ahead of a keeper's clock.
-pub const LONGEST_LEAP: u64 = 10 * 60 * 1000;
-
-/// The latest time that a keeper takes from a leader. A block that is dated later waits.
-///
-/// An intruder dates a block in the year 9999. Times never go back, so every hold and deadline is spoilt
-/// for good. But a ledger that is ahead already may go on from there, at the pace of real time.
-pub fn latest_time(clock: Time, ledger: Time) -> Time {
-    match LeapsWait.is_kept() {
-        true => ledger.max(Time::from_millis(clock.millis() + LONGEST_LEAP)),
-        false => Time::MAX,
-    }
-}
-
-/// The latest time that a leader gives a block, by what `keepers` have said. `None` if none has.
-///
-/// Most replicas' clocks are a year ahead. Raft commits a block of that time, and no keeper takes it. But a
-/// minority of slow clocks must not hold the time back while others are down: those keepers fetch the block
-/// from one that has taken it. So a keeper that is unheard counts as the latest that is heard.
-pub fn latest_time_of(keepers: &Quorum, said: &[(ReplicaId, Time)]) -> Option<Time> {
-    let of = |id: &ReplicaId| Some(said.iter().find(|(by, _)| by == id)?.1);
-    let (voters, latest) = (
-        keepers.voters(),
-        keepers.voters().iter().filter_map(of).max()?,
-    );
-    let each = voters.iter().map(|id| (*id, of(id).unwrap_or(latest)));
-    reached_by_a_majority(keepers, &Vec::from_iter(each))
-}
-
-fn reached_by_a_majority<T: Ord + Copy>(keepers: &Quorum, each: &[(ReplicaId, T)]) -> Option<T> {
+pub(super) fn reached_by_a_majority<T: Ord + Copy>(
+    keepers: &Quorum,
+    each: &[(ReplicaId, T)],
+) -> Option<T> {
     let is_reached = |value: &T| {
         let reaches = |id: &ReplicaId| each.iter().any(|(by, own)| by == id && own >= value);
         !keepers.voters().is_empty() && keepers.may_elect(reaches)

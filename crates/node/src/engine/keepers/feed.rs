@@ -262,7 +262,7 @@ impl Feed<'_> {
             HEARTBEAT
         };
         self.sent = self.sent.max(end).filter(|_| !answer.is_fenced);
-        self.core.stamps.note_keeper(answer.keeper, reading);
+        self.core.stamps.note_keeper(&answer, reading);
         let next = end.and_then(|it| log.window.read().time_after(it.entry.index));
         let waits = next.is_some_and(|it| it.millis() > latest.millis() + BRIEF_WAIT_MILLIS);
         log.release.note_waiting(answer.keeper, waits);

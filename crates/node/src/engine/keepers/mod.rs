@@ -182,6 +182,7 @@ impl Engine {
             let alarms = (self.core.log.release).keeper_alarms(status.history_complete);
             status.alarms.extend(alarms);
             status.alarms.extend(self.core.alarm_of_clocks());
+            status.ledger_time = self.core.ledger_time();
         }
     }
 

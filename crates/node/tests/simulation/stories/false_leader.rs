@@ -3,6 +3,7 @@
 
 mod blindness;
 mod orders;
+mod times;
 
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use kedge_node::host::Vault;
 use kedge_protocol::keeper::{Delivery, Keep};
 use kedge_protocol::{Connection, Refusal, Request as _};
 use kedge_restore::{Options, Sources, restore};
-use kedge_rules::keepers::verdict::LONGEST_LEAP;
+use kedge_rules::keepers::times::LONGEST_LEAP;
 use kedge_rules::safeguards::Safeguard::{self, *};
 use kedge_store::{Entry, EntryId, Index, Payload, Tail};
 use kedge_trust::{Checkpoint, Evidence, Hash, Seqno, Time};
@@ -358,7 +359,7 @@ fn a_block_that_leaps_ahead_waits_and_a_recovery_leaves_it_out() {
                 return false;
             }
         }
-        world.has_alarm(0, "far ahead of this keeper's clock") && world.throws_him_out()
+        world.has_alarm(0, "far ahead of most keepers' clocks") && world.throws_him_out()
     });
 }
 
@@ -391,9 +392,10 @@ fn one_keeper_with_a_slow_clock_and_one_that_is_down_stop_neither_payments_nor_t
     for_seeds(0..4, |seed| {
         let mut world = kept(seed, 3, 0);
         world.come_to_rest();
+        (world.keepers[1..].iter()).for_each(|it| it.set_clock_error(YEAR as i64));
+        world.run_for(SECOND);
         world.keepers[2].lose_power();
         (world.machines.iter()).for_each(|it| it.set_clock_error(YEAR as i64));
-        (world.keepers[1..].iter()).for_each(|it| it.set_clock_error(YEAR as i64));
         world.machines.iter_mut().for_each(Machine::kill);
         world.start(ALL);
         world.banks.resume();

@@ -30,6 +30,7 @@ mod sites;
 mod unattended;
 mod visitors;
 mod waves;
+mod wrong_clocks;
 
 use kedge_api::service::{Role, Status};
 

@@ -25,13 +25,15 @@ impl World {
 #[test]
 fn a_keeper_that_cannot_look_ids_up_holds_no_resend_and_says_so() {
     holds_only_with(FailedLookUpsAreNoPass, |seed| {
-        let (mut world, intruder) = Intruder::breaks_in(seed);
+        let (mut world, mut intruder) = Intruder::breaks_in(seed);
         let (others, own) = (world.keeper_keys(1..3), world.keeper_keys([0]));
         world.block(&others, &own);
         world.block(&own, &others);
         world.blind(0);
         world.run_for(3 * SECOND);
 
+        // A keeper that has heard no other takes no later time.
+        intruder.time = intruder.executor.state().time();
         let plain = intruder.ids.iter().find(|it| it.date().is_none());
         let resend = [pay(*plain.unwrap(), 1)];
         let filling = Vec::from_iter((0..60).map(|n| pay(id(&format!("filling {n}")), 1)));
