@@ -5,12 +5,11 @@ import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from signal import SIGCONT, SIGSTOP
 
 import pytest
 
 from rigs.bank_programs import Desk
-from rigs.holds import add_payee, hold, payment
+from rigs.holds import add_payee, hold
 from rigs.ids import fill, send, until_tidy, uuid7
 from rigs.interfaces import Json, Python
 from rigs.iso20022 import Gateway
@@ -48,9 +47,9 @@ def test_an_id_that_cannot_be_read_fails_no_other_payment(site):
     assert {int(it.recv(64)[9:12]) for it in others} == {200}
 
 
-@pytest.mark.parametrize(("interface", "fault"), [(Json, "cut"), (Json, "paused"), (Python, "cut")])
-def test_a_hold_is_read_in_time_although_its_reader_waited_at_a_lost_leader(
-    isolated_site, interface, fault
+@pytest.mark.parametrize("interface", [Json, Python])
+def test_a_hold_is_read_in_time_although_its_reader_waited_at_a_leader_that_is_cut_off(
+    isolated_site, interface
 ):
     site, service = isolated_site, add_payee(isolated_site.service(), limit=1000)
     leader, desk = service.leader(), Desk(service, site.dir / "payee", caller="other")
@@ -72,13 +71,10 @@ def test_a_hold_is_read_in_time_although_its_reader_waited_at_a_lost_leader(
 
     with ThreadPoolExecutor(1) as pool:
         ending = pool.submit(confirm_the_first)
-        require(is_reading.wait(LONG) and payer.pay([payment("first")]) == ["settled"], "no start")
-        if fault == "cut":
-            site.network.cut(
-                service.ports_of(leader), service.ports_of(*set(service.names) - {leader})
-            )
-        else:
-            service.signal(SIGSTOP, leader)
-            site.callback(service.signal, SIGCONT, leader)
+        require(is_reading.wait(LONG), "no reader")
+        # A wait that began after the payee's has ended, so that one is under way.
+        require(not payer.client.page(1, wait=1, kinds="holds").transactions, "an early hold")
+        others = set(service.names) - {leader}
+        site.network.cut(service.ports_of(leader), service.ports_of(*others))
         require(payer.pay([hold("X", ms=30_000)]) in (["held"], ["settled"]), "no hold")
         assert ending.result() == "settled"

@@ -8,4 +8,4 @@
 
 **Cost.** A read each second for each waiting page, and a round of statuses for each waiting Rust client. Python stays at a paused node until its wait is over, which is 10 s for a feed.
 
-**Test.** `field/gateway/test_neighbours.py`.
+**Test.** `field/gateway/test_neighbours.py`, and `a_read_that_may_be_held_leaves_a_deposed_leader_at_once` for the client.
