@@ -186,8 +186,17 @@ impl Keeper {
         }))
     }
 
+    /// A keeper that lags may have begun to load another's log. If it rested then, it would have no
+    /// ledger, and every later step would wait for one.
     async fn begin_rest(&self, identity: Fingerprint) -> Result<(), Refusal> {
-        self.rest(identity).await?;
+        loop {
+            self.until_loaded(&identity).await?;
+            self.rest(identity).await?;
+            if self.held(&identity).is_ok() {
+                break;
+            }
+            self.reload().await?;
+        }
         self.recovering.is_resting.store(true, Ordering::SeqCst);
         Ok(())
     }
