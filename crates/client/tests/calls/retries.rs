@@ -181,3 +181,27 @@ async fn a_slow_read_is_not_given_up_for_a_leader_that_has_refused_it() {
     }
     panic!("the follower's read was given up each time");
 }
+
+#[tokio::test]
+async fn a_read_that_may_be_held_leaves_a_deposed_leader_at_once() {
+    let stage = Stage::new(2).await;
+    let (old, new) = (&stage.nodes[0], &stage.nodes[1]);
+    for node in [old, new] {
+        node.script.lock().is_plain = true;
+        node.stalled.send_replace(Some("a"));
+    }
+    old.script.lock().leads = Some(1);
+    let bank = stage.bank("a").with_patience(Duration::MAX);
+    tokio::select! {
+        _ = bank.sequence("gw") => panic!("a stalled read has ended"),
+        () = until(|| old.script.lock().statuses > 1) => {}
+    }
+    let before = old.script.lock().reads;
+    let (path, hold) = ("/v1/channels/gw".parse().unwrap(), Duration::from_hours(1));
+    let reading = tokio::spawn(async move { bank.read(&path, hold).await });
+    until(|| old.script.lock().reads > before).await;
+    new.script.lock().leads = Some(2);
+    new.stalled.send_replace(None);
+    until(|| reading.is_finished()).await;
+    reading.await.unwrap().unwrap();
+}
