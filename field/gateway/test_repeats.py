@@ -14,6 +14,7 @@ from rigs.iso20022 import (
     OTHER_HELD,
     Gateway,
     agents,
+    agents_file,
     document,
     new_uetr,
     pacs002,
@@ -22,7 +23,7 @@ from rigs.iso20022 import (
     pacs028,
     transfer,
 )
-from rigs.service import release, require
+from rigs.service import LONG, expect, known_issue, release, require
 
 LEI = "<LEI>000000TESTBANK000000</LEI>"
 LISTED = f"{AGENTS}{LEI[5:25]},bank,bank,EUR,\n"
@@ -171,6 +172,14 @@ def test_a_duplicate_stays_rejected_after_a_loss_in_any_spelling(site, service, 
         assert payer.send(another) == ["RJCT AM05"], another
     assert payer.send(message) == ["ACSC"]
     assert funds(service) == (-10_000, 0)
+
+
+@known_issue("a transfer with no UETR has one name of its agent in its id")
+def test_a_file_does_not_pay_again_under_another_name_of_its_agent(site, service, payer):
+    require(payer.send(message := full(1, has_uetr=False)) == ["ACSC"], "the payment")
+    (file := site.dir / "message.xml").write_text(message.replace(BIC, LEI))
+    service.as_bank("pay", "--file", file, "--agents", agents_file(site, LISTED), "--timeout", LONG)
+    expect(funds(service) == (-10_000, 0), "one payment", funds(service))
 
 
 def nameless(uetr, amount, message):

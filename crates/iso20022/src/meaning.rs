@@ -92,7 +92,8 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn read(root: Element, header: Element, names: &Names) -> Self {
         let given = |name| {
-            let found = (header.children().chain(root.children())).find(|it| it.name() == name)?;
+            let parent = if name == "OrgnlGrpInf" { root } else { header };
+            let found = parent.children().find(|it| it.name() == name)?;
             let is_sound = name != "IntrBkSttlmDt" || day(&found.token().ok()?).is_some();
             is_sound.then(|| (name, Mark::EMPTY.of_all(found)))
         };
