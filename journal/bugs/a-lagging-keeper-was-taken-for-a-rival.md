@@ -6,7 +6,7 @@
 
 **Fix.** [A witnessed point stands in for the comparison](../decisions/unread-ends.md), in catching up and in every recovery. Where there is none, the refusal says that the logs could not be compared, and names no rival.
 
-**Beside it.** The new test failed once in seven runs. A recovery had put a keeper to rest just as it began to copy another's log. It then had no ledger, and nothing ended the rest. A keeper now rests only with its ledger loaded.
+**Beside it.** The new test failed once in seven runs. A recovery had put a keeper to rest just as it began to copy another's log. It then had no ledger, and nothing ended the rest. A keeper now rests only with its ledger loaded. One run in twenty then failed because the copy began in the midst of a step, which was refused. Such a step is now taken again, on the copy.
 
 **Cost.** A keeper writes `keeper-proofs` once for each sealed segment, and at most once a round. It drops no segment before that, so one that cannot reach a majority of the keepers goes past its budget. There is one new call between keepers, so catching up this way needs an upgraded keeper on both sides.
 

@@ -209,12 +209,26 @@ impl Keeper {
         }
     }
 
+    /// A keeper that lags may give its ledger up for a copy in the midst of a step. It then takes the step
+    /// on that one, since the recovery would count it as absent.
     async fn take_step(
         self: Arc<Self>,
         runner: Runner,
         identity: Fingerprint,
         step: RecoveryStep,
     ) -> Reply {
+        let loaded = || self.held.load().as_ref().map(|held| held.loaded);
+        loop {
+            let before = loaded();
+            let reply = self.try_step(runner, identity, step.clone()).await;
+            let was_unloaded = before.is_some() && before != loaded();
+            if !(was_unloaded && reply.as_ref().is_err_and(|why| why.is(Code::CatchingUp))) {
+                return reply;
+            }
+        }
+    }
+
+    async fn try_step(&self, runner: Runner, identity: Fingerprint, step: RecoveryStep) -> Reply {
         match step {
             RecoveryStep::Watch(_) => self.vitals(),
             RecoveryStep::KeeperLook(step) => {
