@@ -6,13 +6,14 @@
 //! and every old payment can be made again.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use kedge_books::IdRunRoot;
-use kedge_reader::read_all;
+use kedge_reader::{SegmentCopy, read_all};
 use kedge_store::ids::{Buckets, IDS, IdList, IdMark, IdPrint, IdTotals};
-use kedge_store::{FileSource, Prefix, Result, write_atomic};
+use kedge_store::{FileSource, Prefix, Result, Sealed, write_atomic};
 use kedge_trust::{Hash, Seqno};
 use serde::{Deserialize, Serialize};
 
@@ -101,9 +102,18 @@ impl Run {
 
     /// The same from the segment's entries, which it reads whole.
     pub fn of_entries(files: &Files, mark: &IdMark) -> Option<Self> {
-        let mut sources: Vec<&dyn FileSource> = vec![&*files.disk];
-        sources.extend(files.others.iter().map(|source| &**source));
-        Some(Self::holding(mark, &mark.remake(&sources)?))
+        let disk: Arc<dyn FileSource> = files.disk.clone();
+        let sources = || [&disk].into_iter().chain(&files.others);
+        let list = sources().find_map(|source| {
+            let (source, name) = (source.clone(), mark.place().0);
+            let (head, entries) = SegmentCopy { source, name }.entries_by_itself().ok()?;
+            let before = sources().filter_map(|source| {
+                let previous = Sealed::open_end(&**source, &head.earlier.last()?.to_string());
+                previous.ok()?.manifest(&**source).ok()??.ids().last
+            });
+            mark.remake(&entries, before)
+        });
+        Some(Self::holding(mark, &list?))
     }
 
     fn holding(mark: &IdMark, list: &IdList) -> Self {

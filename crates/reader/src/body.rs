@@ -172,7 +172,7 @@ impl ProvenSegment {
 }
 
 /// The range of the leaves in `entries`, from `start` on. Fails with the first block that does not follow on.
-fn hashed(start: u64, entries: &[Entry]) -> Result<CompactRange, Seqno> {
+pub(crate) fn hashed(start: u64, entries: &[Entry]) -> Result<CompactRange, Seqno> {
     let blocks: Vec<&Block> = entries.iter().filter_map(Entry::block).collect();
     let ranges: Vec<CompactRange> =
         HASHERS.install(|| blocks.par_iter().map(|block| range_of(block)).collect());

@@ -16,6 +16,7 @@
 
 mod body;
 mod bracket;
+mod check;
 mod copy;
 mod descend;
 mod description;
@@ -30,6 +31,7 @@ mod names;
 mod prefetch;
 mod reader;
 mod rebuild;
+mod remains;
 mod search;
 mod segment;
 mod slices;
@@ -38,6 +40,7 @@ mod tree;
 mod walk;
 
 pub use body::WholeFile;
+pub use check::{Flaw, require};
 pub use copy::{SegmentCopy, place};
 pub use error::Error;
 pub use excerpt::Excerpt;

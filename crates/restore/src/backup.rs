@@ -20,7 +20,7 @@ mod unbroken;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
-use kedge_reader::{Window, place, prefetch};
+use kedge_reader::{SegmentCopy, Window, place, prefetch};
 use kedge_store::{
     Disk, FileSource, HighWaterMark, InFile, LEDGER, Sealed, SegmentFile, SegmentName, Tail,
     Unsealed, remove_partial_files, write_atomic,
@@ -227,13 +227,33 @@ impl Copier<'_> {
                         Err(error) if error.is_not_found() => {}
                         Err(error) => {
                             let damage = Error::reading(from, file.name.first(), error);
-                            self.damaged.insert(name, damage);
+                            if !self.copy_remains(file)? {
+                                self.damaged.insert(name, damage);
+                            }
                         }
                     }
                     progress.advance(file.length)
                 })
             },
         )
+    }
+
+    /// Copies a damaged segment whose entries are whole, unless the backup has another copy. It may be
+    /// the best that any node has, and a later refresh mends it. Says whether the backup has it.
+    fn copy_remains(&mut self, file: &SegmentFile) -> Result<bool, Error> {
+        let name = file.name.to_string();
+        let copy = |bytes| SegmentCopy::in_memory(self.from.label(), file.name, bytes);
+        let read = self.from.read(&name, 0..file.length).ok();
+        let Some(bytes) = read.and_then(|it| copy(it).read_remains().ok()) else {
+            return Ok(false);
+        };
+        match self.to.read(&name, 0..file.length + 1).in_file(&name) {
+            Ok(held) if held == bytes => {}
+            Err(error) if error.is_not_found() => self.write(&name, &bytes)?,
+            _ => return Ok(false),
+        }
+        self.name_rotten(&name);
+        Ok(true)
     }
 
     /// Writes the log, and the open segments of other identities. One of those may be that of a

@@ -127,14 +127,11 @@ fn is_among(source: &dyn FileSource, disk: &dyn Disk, durable: &[Arc<dyn FileSou
 ///
 /// A source that cannot be read is not waited for. New keepers would each wait for the others' copies.
 fn best_file(reader: &Reader, segment: &ProvenSegment) -> Result<bytes::Bytes, Error> {
-    if let Ok(file) = reader.file(segment, |_, _| Ok(())) {
-        return Ok(file.bytes);
-    }
-    match reader
-        .all_entries(segment, |_, _| Ok(()))
-        .map_err(Error::from)
-    {
-        Ok((copy, _)) => Ok(copy.read_all()?),
-        Err(error) => segment.copy().read_all().map_err(|_| error),
-    }
+    usable_file(reader, segment).or_else(|error| segment.copy().read_all().map_err(|_| error))
+}
+
+/// A sound copy, or failing that one whose transactions are.
+pub(crate) fn usable_file(reader: &Reader, segment: &ProvenSegment) -> Result<bytes::Bytes, Error> {
+    let sound = reader.file(segment, |_, _| Ok(())).map(|file| file.bytes);
+    Ok(sound.or_else(|_| reader.first_good(segment.name(), |copy| segment.read_remains(copy)))?)
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kedge_reader::{Reader, SegmentCopy, Window, prefetch};
-use kedge_store::{Disk, FileSource, Sealed, SegmentName, ThrottledDisk, write_all_atomic};
+use kedge_store::{
+    Disk, FileSource, Sealed, SegmentName, ThrottledDisk, write_all_atomic, write_atomic,
+};
 use kedge_trust::Seqno;
 
 use super::backlog::{Backlog, Batch, Wanted};
@@ -49,6 +51,8 @@ pub(super) struct DiskWorker {
 enum Obtained {
     Here(Bytes),
     Fetched(Bytes),
+    /// Only a damaged copy was to be had, whose entries prove.
+    Remains(Bytes, Error),
     /// It is not here, and the archive may stand in.
     Absent,
 }
@@ -249,7 +253,13 @@ impl DiskWorker {
                 }
                 state.donors(history, wanted.segment.last(), *turn, now)
             };
-            let fetch = || fetch(history, wanted, donors).map(Obtained::Fetched);
+            let fetch = || match fetch(history, wanted, donors) {
+                Ok(bytes) => Ok(Obtained::Fetched(bytes)),
+                Err(lack) => match lack.remains_for(wanted, history.disk().clone()) {
+                    Some(bytes) => Ok(Obtained::Remains(bytes, lack.error)),
+                    None => Err(lack.error),
+                },
+            };
             if is_spared {
                 budget::exempt(fetch)
             } else {
@@ -297,6 +307,13 @@ impl DiskWorker {
                 Ok(Obtained::Fetched(bytes)) => {
                     (size, self.was_here) = (size + bytes.len(), false);
                     unwritten.push((wanted, bytes));
+                }
+                Ok(Obtained::Remains(bytes, damage)) => {
+                    let (disk, name) = (&*self.maintenance.disk, wanted.segment.name());
+                    let unwritten = write_atomic(disk, &name.to_string(), &bytes).err();
+                    history.reader().forget(name);
+                    let error = unwritten.map_or(damage, |error| Error::storage(disk, error));
+                    self.missing.put_off(wanted.seqnos(), &error);
                 }
                 Err(error) => self.missing.put_off(wanted.seqnos(), &error),
             }

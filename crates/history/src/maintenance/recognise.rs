@@ -315,6 +315,7 @@ impl GuardedArchive {
     }
 
     /// Counts the archive's copy no more, and fetches a good one. Also gives whether it had counted.
+    /// Failing that, it sees that the archive has the best that there is.
     pub fn replacement(&self, history: &History, wanted: &Wanted) -> Result<(Bytes, bool), Error> {
         let seqnos = wanted.seqnos();
         let (was_there, sources) = {
@@ -331,9 +332,17 @@ impl GuardedArchive {
             let (seqno, places) = (*seqnos.start(), self.archive.label());
             return Err(Error::NotHeld { seqno, places });
         }
-        let bytes = fetch(history, wanted, sources)
-            .inspect_err(|_| self.state().archive().lost.insert(seqnos))?;
-        Ok((bytes, was_there))
+        let lack = match fetch(history, wanted, sources) {
+            Ok(bytes) => return Ok((bytes, was_there)),
+            Err(lack) => lack,
+        };
+        self.state().archive().lost.insert(seqnos);
+        if !history.chain().is_drill()
+            && let Some(bytes) = lack.remains_for(wanted, self.archive.clone())
+        {
+            self.put(&wanted.segment.name().to_string(), bytes)?;
+        }
+        Err(lack.error)
     }
 
     /// Counts the archive's copy, which was just read and found good, unless it `is_cold`.

@@ -24,7 +24,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub(super) struct Salvaged {
     pub seqnos: Seqnos,
-    /// A file that some member has, and none has with its checksums right.
+    /// A file that some member has, and none has with its entries whole.
     pub problem: Option<String>,
 }
 
@@ -110,7 +110,8 @@ fn begin(
     Ok((Salvaged { seqnos, problem }, copies.into_values().collect()))
 }
 
-/// The first copy whose checksums are right. Failing that, a failure to read outranks damage.
+/// The first copy whose checksums are right, or else whose entries are whole. Failing that, a failure
+/// to read outranks damage.
 fn read_sound(copies: &[SegmentCopy]) -> Result<Bytes, Error> {
     let read = |copy: &SegmentCopy| {
         let sealed = copy.open()?;
@@ -121,6 +122,14 @@ fn read_sound(copies: &[SegmentCopy]) -> Result<Bytes, Error> {
     let mut errors = Vec::new();
     for copy in copies {
         match read(copy) {
+            Ok(bytes) => return Ok(bytes),
+            Err(error) => errors.push(error),
+        }
+    }
+    let damaged =
+        (copies.iter().zip(&errors)).filter(|(_, it)| matches!(it, Error::Damaged { .. }));
+    for copy in Vec::from_iter(damaged.map(|(copy, _)| copy)) {
+        match copy.read_remains() {
             Ok(bytes) => return Ok(bytes),
             Err(error) => errors.push(error),
         }

@@ -15,6 +15,7 @@ use kedge_store::{
 };
 use kedge_trust::{Anchor, Seqno, Term};
 
+use crate::keep::usable_file;
 use crate::{Error, intact_log};
 
 /// The newest segments are kept until they pass either limit. They join a backup that is that recent.
@@ -49,7 +50,7 @@ pub fn keep_opening(
         };
         let name = segment.name().to_string();
         if !(folder.length(&name)).is_ok_and(|length| length == segment.length()) {
-            lacking.push((name.clone(), reader.file(&segment, |_, _| Ok(()))?.bytes));
+            lacking.push((name.clone(), usable_file(&reader, &segment)?));
         }
         (tree, bytes) = (segment.start().clone(), bytes + segment.length());
         kept.push(name);

@@ -15,12 +15,12 @@ use kedge_trust::{Seqno, Time};
 use rayon::prelude::*;
 
 pub use self::packing::{Buckets, IdPrint};
-use super::{Sealed, SegmentName, manifest::hash};
+use super::{SegmentName, manifest::hash};
+use crate::Entry;
 use crate::error::{Error, InFile, Result};
 pub use crate::format::v4::{IdMark, IdTotals};
 use crate::format::{v2, v4};
 use crate::frame::{self, FrameError, Kind};
-use crate::{Entry, FileSource};
 
 /// The folder of the runs into which nodes merge lists.
 pub const IDS: &str = "ids";
@@ -154,33 +154,23 @@ impl IdMark {
         IdList::decode(frame, self.seqnos()).in_file(&name)
     }
 
-    /// The list, made again from some copy of its segment's entries and of the manifest before it.
+    /// The list, made again from its segment's `entries` and one of the marks that may come `before` it.
     /// Nothing need vouch for those, since this mark fixes the result.
-    pub fn remake(&self, sources: &[&dyn FileSource]) -> Option<IdList> {
-        let name = self.place().0;
-        let open = |source, name: SegmentName| Sealed::open_end(source, &name.to_string()).ok();
-        sources.iter().find_map(|source| {
-            let sealed = open(*source, name)?;
-            let entries = sealed.entries(*source).ok()?;
-            let blocks = Vec::from_iter(entries.iter().filter_map(Entry::block));
-            let ids = Vec::from_par_iter(blocks.into_par_iter().map(BlockIds::of));
-            let mut list = IdList::of(&Vec::from_iter(&ids), None, &self.key);
-            let is_within = |print: &IdPrint| self.seqnos().contains(&print.seqno);
-            (!list.prints.is_empty() && list.prints.iter().all(is_within)).then_some(())?;
-            let marks = sources.iter().filter_map(|source| {
-                let previous = open(*source, *sealed.head().earlier.last()?)?;
-                previous.manifest(*source).ok()??.ids().last
-            });
-            [None]
-                .into_iter()
-                .chain(marks.map(Some))
-                .find_map(|before| {
-                    let mut frame = Vec::new();
-                    list.before = before;
-                    list.put_frame(&self.seqnos(), &mut frame);
-                    self.open(frame.into()).ok()
-                })
-        })
+    pub fn remake(&self, entries: &[Entry], before: impl Iterator<Item = Self>) -> Option<IdList> {
+        let blocks = Vec::from_iter(entries.iter().filter_map(Entry::block));
+        let ids = Vec::from_par_iter(blocks.into_par_iter().map(BlockIds::of));
+        let mut list = IdList::of(&Vec::from_iter(&ids), None, &self.key);
+        let is_within = |print: &IdPrint| self.seqnos().contains(&print.seqno);
+        (!list.prints.is_empty() && list.prints.iter().all(is_within)).then_some(())?;
+        [None]
+            .into_iter()
+            .chain(before.map(Some))
+            .find_map(|before| {
+                let mut frame = Vec::new();
+                list.before = before;
+                list.put_frame(&self.seqnos(), &mut frame);
+                self.open(frame.into()).ok()
+            })
     }
 }
 
