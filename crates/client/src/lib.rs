@@ -81,7 +81,7 @@ pub use key::scheme_of;
 pub use own_stack::{OwnStack, Supplied};
 pub use rejections::StandIn;
 pub use statement::{Movement, Statement};
-pub use trust::{publish, published_beside};
+pub use trust::{before_beside, note_beside, publish, published_beside, replaced_beside};
 
 use crate::places::Places;
 use crate::rejections::Notebook;

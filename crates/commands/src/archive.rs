@@ -1,6 +1,7 @@
 //! `kedge archive`: what an operator can do to an archive.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, bail};
@@ -59,13 +60,13 @@ impl Place {
         let PutBack {
             restored,
             unverified,
-        } = put_back(&archive, &anchor)
+        } = put_back(&Arc::new(archive), &anchor, kedge_ids::is_recorded_file)
             .map_err(|error| Refusal::new(error.code(), error.to_string()))?;
         let mut text =
             format!("Files put back in {place} from their earlier versions: {restored}.");
         if let Some(first) = unverified.first() {
             text += &format!(
-                "\nFiles left as they are, since no version verifies under this certificate: {}, such as {first}.",
+                "\nFiles of which no version verifies under this certificate: {}, such as {first}.",
                 unverified.len()
             );
         }

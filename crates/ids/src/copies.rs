@@ -6,7 +6,7 @@ use kedge_store::ids::SealedIds;
 use kedge_store::{Cut, Error, FileSource, Miss};
 use kedge_trust::{Hash, Seqno};
 
-use crate::files::{Files, wrong_hash};
+use crate::files::{Files, hash, wrong_hash};
 use crate::part::{Part, Place};
 use crate::run::{HEADER_ENDING, LONGEST_HEADER, Run, parse_header, stem};
 
@@ -86,4 +86,25 @@ pub fn is_sound_file(source: &dyn FileSource, name: &str, bytes: &[u8]) -> bool 
                 Part::new(stem, (span.shape(), number), *it, Place::Disk).is(bytes)
             })
     })
+}
+
+/// [`is_sound_file`], where a header must also be the one of its name, and have any root that `sealed`
+/// records for it.
+pub fn is_recorded_file(
+    source: &dyn FileSource,
+    sealed: &SealedIds,
+    name: &str,
+    bytes: &[u8],
+) -> bool {
+    if !name.ends_with(HEADER_ENDING) {
+        return is_sound_file(source, name, bytes);
+    }
+    let Some(((span, _), (header, _seal))) =
+        parse_header(bytes).zip(bytes.split_last_chunk::<32>())
+    else {
+        return false;
+    };
+    let mut roots = sealed.runs.iter();
+    let recorded = roots.rfind(|it| (it.level, it.last) == (span.level, span.last.ordinal));
+    span.stem() + HEADER_ENDING == name && recorded.is_none_or(|it| it.root == hash(header))
 }

@@ -30,7 +30,7 @@ mod search;
 mod upkeep;
 mod upload;
 
-pub use copies::{Unheld, first_unheld, is_sound_file};
+pub use copies::{Unheld, first_unheld, is_recorded_file, is_sound_file};
 pub use cover::{Cover, Shelf};
 pub use files::Files;
 pub use index::Ids;

@@ -30,6 +30,7 @@ mod keep;
 mod loss;
 mod missing;
 mod offered;
+mod onward;
 mod opening;
 mod own_log;
 mod pieces;
@@ -60,7 +61,7 @@ pub use furthest::{
     Disputed, Expected, Fork, Furthest, ReadAhead, Refuted, Search, Unreached, Unread, drill,
     furthest, furthest_with, left_behind, signed_end,
 };
-pub use hidden::{PutBack, put_back};
+pub use hidden::{IdsCheck, PutBack, put_back};
 pub use history::holds;
 pub use identities::{Identity, identities};
 pub use inspect::{Gap, Inspection, Kinship, Reason, Reign, SnapshotVerdict, Usability, inspect};
@@ -68,6 +69,7 @@ pub use loss::Loss;
 pub use missing::{gaps_among, in_words, last_gap, last_gap_after, missing_history};
 #[cfg(feature = "faults")]
 pub use offered::LISTS_IN_PLACE;
+pub use onward::unattended_lineage;
 pub use opening::{EpochPlan, FirstSegment};
 pub use own_log::{intact_log, own_log};
 pub use progress::{Phase, Progress, Reading};

@@ -78,6 +78,13 @@ impl Anchor {
             })
     }
 
+    /// Stands in for the certificate of an identity that files claim, so that those can be read. What
+    /// is verified under it proves nothing.
+    pub fn unproved(key: PublicKey) -> Self {
+        let pem = "".into();
+        Self { key, pem }
+    }
+
     fn from_one(pem: &str) -> Result<Self> {
         Ok(Self {
             key: PublicKey::from_certificate_pem(pem.as_bytes())?,

@@ -100,6 +100,10 @@ impl Trust {
             "following the service to identity {}",
             followed.anchor().fingerprint()
         );
+        if let Some(Err(error)) = (lead.lineage()).map(|it| self.files.keep_steps(&held.anchor, it))
+        {
+            self.warn(&mut in_files, &error);
+        }
         if let Err(error) = lock.and_then(|lock| self.write(&mut in_files, &lock)) {
             self.warn(&mut in_files, &error);
         }

@@ -121,7 +121,13 @@ impl Files {
         files::replace(&self.state, &serde_json::to_vec(state)?, Readers::Anyone)
     }
 
-    pub(super) fn write_certificate(&self, _: &Lock, new: &Certificate) -> io::Result<()> {
+    pub(super) fn write_certificate(
+        &self,
+        _: &Lock,
+        replaced: &Anchor,
+        new: &Certificate,
+    ) -> io::Result<()> {
+        self.keep_replaced(replaced, &new.anchor)?;
         let target = self.certificate.canonicalize()?;
         let text = match &new.crossed {
             Some(stop) => format!("{UNACCEPTED}{}\n", serde_json::to_string(stop)?),

@@ -13,6 +13,7 @@
 
 mod adopt;
 mod deliver;
+mod earlier;
 mod files;
 mod held;
 mod past;
@@ -32,6 +33,7 @@ use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 
 pub(crate) use self::deliver::Ticket;
+pub use self::earlier::{before_beside, note_beside, replaced_beside};
 use self::files::Files;
 pub(crate) use self::files::{LOCK_TIMEOUT, open_own};
 pub(crate) use self::held::Held;

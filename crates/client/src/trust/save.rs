@@ -181,7 +181,10 @@ impl Trust {
         }
         in_files.choice = None;
         if let Some(certificate) = certificate {
-            match self.files.write_certificate(lock, &certificate) {
+            match self
+                .files
+                .write_certificate(lock, &in_files.certificate.anchor, &certificate)
+            {
                 Ok(()) => in_files.certificate = certificate,
                 Err(error) => self.warn(in_files, &error),
             }

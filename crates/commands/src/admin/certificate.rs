@@ -8,7 +8,7 @@ use anyhow::Context;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::{Member, Plan};
-use kedge_client::{publish, published_beside};
+use kedge_client::{before_beside, note_beside, publish, published_beside, replaced_beside};
 use kedge_node::replica::files_over;
 use kedge_peer::Network;
 use kedge_protocol::Connection;
@@ -43,11 +43,6 @@ pub struct Published {
 /// The folder beside `certificate` that holds its opening, if no archive does.
 pub fn opening_beside(certificate: &Path) -> PathBuf {
     certificate.with_extension("opening")
-}
-
-/// Where the note on `identity` is kept: `service.recovery-….json`.
-fn note_beside(certificate: &Path, identity: &Fingerprint) -> PathBuf {
-    certificate.with_extension(format!("recovery-{identity:.16}.json"))
 }
 
 pub fn read_note(
@@ -163,7 +158,7 @@ impl Published {
 
     /// Where the certificate that `identity` succeeded is kept: `service.before-….pem`.
     pub fn before(&self, identity: &Fingerprint) -> PathBuf {
-        (self.path()).with_extension(format!("before-{identity:.16}.pem"))
+        before_beside(self.path(), identity)
     }
 
     /// The hashes of the recoveries' plans that were made here.
@@ -400,8 +395,10 @@ impl AnchorFile for Published {
             return save(self.path(), successor);
         };
         if replaced != parent && replaced != *successor {
-            let name = format!("replaced-{:.16}.pem", replaced.fingerprint());
-            save(&self.path().with_extension(name), &replaced)?;
+            save(
+                &replaced_beside(self.path(), &replaced.fingerprint()),
+                &replaced,
+            )?;
         }
         (self.file).replace(&[parents, self.held.as_slice()].concat(), successor)
     }

@@ -4,6 +4,7 @@ pub mod approve;
 pub mod certificate;
 mod drill;
 pub mod folder;
+pub mod followed;
 pub mod init;
 mod keeper_hosts;
 mod mount;

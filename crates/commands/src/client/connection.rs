@@ -15,6 +15,7 @@ use rustls::sign::SigningKey;
 use super::nodes::find;
 use crate::admin::certificate::opening_beside;
 use crate::admin::folder::{Folder, keys_in_certificates, shut_others_out, take_turn};
+use crate::admin::followed;
 use crate::admin::node_lists::{self, List};
 use crate::output::Output;
 use crate::token::{Presence, TokenFlags};
@@ -126,6 +127,22 @@ impl Connection {
         Ok(Folder::new(dir.context(
             "give --dir, the folder in which the nodes were prepared",
         )?)?)
+    }
+
+    /// Does `work`. If the operator's folder follows the service meanwhile, it then keeps the opening.
+    pub async fn keeping_opening<T>(&self, work: impl Future<Output = T>) -> T {
+        let config = self.folder().ok().map(|it| it.config());
+        let certificate = || followed::certificate_of(config.as_ref()?);
+        let (before, done) = (certificate(), work.await);
+        if let Some((config, now)) = config.as_ref().zip(certificate())
+            && before.is_some_and(|before| before != now)
+        {
+            let kept = async { followed::keep_opening(config, now, &self.client()?).await };
+            if let Err(error) = kept.await {
+                tracing::warn!("{error:#}");
+            }
+        }
+        done
     }
 
     /// The nodes that have been prepared in the operator's folder.

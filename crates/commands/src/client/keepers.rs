@@ -31,7 +31,12 @@ pub struct Keepers {
 
 impl Keeper {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
-        let (Keepers { names, changer }, changes, list, done) = match &self {
+        let (Self::Add(Keepers { changer, .. }) | Self::Remove(Keepers { changer, .. })) = &self;
+        changer.connection.keeping_opening(self.change(out)).await
+    }
+
+    async fn change(&self, out: Output) -> anyhow::Result<()> {
+        let (Keepers { names, changer }, changes, list, done) = match self {
             Self::Add(it) => (
                 it,
                 it.additions().await?,

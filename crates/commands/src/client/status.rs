@@ -34,7 +34,9 @@ impl Status {
             nodes,
             recoveries,
             ..
-        } = Survey::take(&settings, prepared.unwrap_or_default()).await?;
+        } = (self.connection)
+            .keeping_opening(Survey::take(&settings, prepared.unwrap_or_default()))
+            .await?;
         let header = [
             "node", "url", "site", "role", "state", "epoch", "commit", "history", "notes",
         ];

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use kedge_restore::{Sources, Warning, furthest, own_log};
+use kedge_restore::{Sources, Warning, furthest, own_log, unattended_lineage};
 use kedge_store::{
     Archive, FileSource, HighWaterMark, LEDGER, LocalDisk, Marker, PIECES, SNAPSHOTS, SegmentName,
 };
@@ -135,6 +135,16 @@ impl Ledger {
                     .push(Warning::new(Code::SourceUnread, message));
             }
             (None, None) => {}
+        }
+        let onward = unattended_lineage(&located.sources, &located.anchor, &[]);
+        if let Some(newest) = onward.and_then(|it| it.claimed(&located.anchor).ok()) {
+            let message = format!(
+                "the files have the keepers' word that the service went on by itself to identity {}, \
+                 so they are read under that one",
+                newest.fingerprint()
+            );
+            (located.warnings).push(Warning::new(Code::StaleIdentity, message));
+            located.anchor = newest;
         }
         // A backup from before the last recovery is of an identity that proves nothing any more.
         let (opening, newest) = (opening_beside(&self.identity), located.anchor.fingerprint());

@@ -49,12 +49,7 @@ impl Archive {
 impl Changed {
     fn is_as_first_written(&self) -> bool {
         let current = self.versions.iter().find(|it| it.is_current());
-        current
-            .zip(self.versions.last())
-            .is_some_and(|(current, first)| {
-                let tag = &first.object.e_tag;
-                first.is_current() || (tag.is_some() && *tag == current.object.e_tag)
-            })
+        (current.zip(self.versions.last())).is_some_and(|(current, first)| current.is_like(first))
     }
 }
 
@@ -62,6 +57,12 @@ impl Version {
     /// Whether a plain read gives this one. None is, once the file has been deleted.
     pub fn is_current(&self) -> bool {
         self.object.is_latest
+    }
+
+    /// Whether the bucket says that the two have the same bytes.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let (own, other) = (&self.object, &other.object);
+        own.version_id == other.version_id || (own.e_tag.is_some() && own.e_tag == other.e_tag)
     }
 }
 

@@ -10,11 +10,12 @@ use kedge_restore::Warning;
 use kedge_trust::{Anchor, Code, Pins};
 
 use super::Recovery;
-use crate::output::Output;
+use crate::output::{Output, Refusal};
 
 impl Recovery {
     /// Makes the attempt again under each identity to which the service has moved by itself. No operator
-    /// was given that certificate, so none can be expected to have it.
+    /// was given that certificate, so none can be expected to have it. A node shows the way there, from its
+    /// own ledger or from the files that the attempt had it search.
     pub(super) async fn across_unattended_links<T, F: Future<Output = Result<T, Refused>>>(
         &self,
         mut plan: Plan,
@@ -36,6 +37,9 @@ impl Recovery {
             tracing::info!("the service has recovered by itself, as identity {identity}");
             self.published.go_on_from(newest.clone());
             plan.move_to(newest);
+            // The files may end at an identity that the folder has followed beyond.
+            plan.published = (self.published.successors_of(identity, &plan.parents))
+                .map_err(|error| Refusal::new(Code::IoError, format!("{error:#}")))?;
         }
     }
 

@@ -31,6 +31,10 @@ pub struct Apply {
 
 impl Apply {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        (self.changer.connection.keeping_opening(self.apply(out))).await
+    }
+
+    async fn apply(&self, out: Output) -> anyhow::Result<()> {
         let connection = &self.changer.connection;
         let prepared = connection.prepared()?;
         let path =

@@ -15,11 +15,11 @@ use kedge_protocol::{Connection, Refusal, Request};
 use kedge_reader::Meter;
 use kedge_restore::{
     Backup, Disputed, Expected, Furthest, ReadAhead, Refuted, Sources, Unread, furthest_with,
-    holds, left_behind, verify_blocks,
+    holds, left_behind, unattended_lineage, verify_blocks,
 };
 use kedge_store::{Conflict, Entry, FileSource, Head, LostLogs, ReplicaId, SegmentName, Tail};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash, Lineage};
 use parking_lot::Mutex;
 
 use crate::replica::{Replica, serving::files};
@@ -50,6 +50,8 @@ pub(crate) struct Searches {
     pub fetched_from: Mutex<Option<ReplicaId>>,
     /// The segment that an operator is handing in, as far as it has come. It is locked while it is written.
     pub handed_in: Arc<Mutex<Option<PartOfFile>>>,
+    /// The way to a later identity that no operator's recovery made, as the files searched show it.
+    onward: Mutex<Option<Lineage>>,
     /// What was last fetched, with its holder's key and its end. A fetch holds the lock throughout,
     /// so that a second one waits for it.
     fetched: tokio::sync::Mutex<Option<(Fingerprint, Checkpoint, Tail)>>,
@@ -78,6 +80,18 @@ impl Searches {
         self.forget_fetched();
         self.found.lock().clear();
         self.readers.lock().clear();
+        self.onward.lock().take();
+    }
+
+    pub fn onward_from(&self, identity: Fingerprint) -> Option<Lineage> {
+        self.onward.lock().as_ref()?.since(identity)
+    }
+
+    /// Looks in `sources`, which have shown `anchor` to be stale, for the way on from it. Blocks.
+    pub fn seek_onward(&self, sources: &Sources, anchor: &Anchor, supersedes: &[Fingerprint]) {
+        if let Some(lineage) = unattended_lineage(sources, anchor, supersedes) {
+            *self.onward.lock() = Some(lineage);
+        }
     }
 
     pub fn forget_rehearsals(&self) {
@@ -201,6 +215,10 @@ impl Replica {
                 disks.push(disk.clone());
             }
             found = search(disks.clone(), &wanted);
+        }
+        if (found.as_ref()).is_err_and(|why| why.code() == Code::StaleIdentity) {
+            let sources = disks.iter().cloned().chain(archive.clone()).collect();
+            (self.searches).seek_onward(&Sources { sources }, &anchor, &wanted.supersedes);
         }
         if let (Ok(found), Some(dispute)) = (&mut found, &dispute) {
             let has_served = |one: &Arc<dyn FileSource>| {

@@ -20,7 +20,12 @@ impl Replica {
     pub(crate) fn lineage_from(&self, from: Fingerprint) -> Result<Lineage, Refusal> {
         // Asked first, since the word may come while the lineage is put together.
         let would_know = self.open().is_ok_and(|it| !it.engine.awaits_word());
-        let lineage = self.known_lineage(from)?;
+        let known = self.known_lineage(from);
+        let has_no_way =
+            self.open().is_err() && !known.as_ref().is_ok_and(|it| !it.links.is_empty());
+        let in_files =
+            (self.searches.onward_from(from)).filter(|it| has_no_way && !it.links.is_empty());
+        let lineage = in_files.map_or(known, Ok)?;
         match (lineage.lacks_last_succession() || lineage.awaits_opened()) && !would_know {
             true => Err(no_succession_yet()),
             false => Ok(lineage),
