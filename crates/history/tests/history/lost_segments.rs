@@ -83,11 +83,13 @@ fn an_emptied_disk_has_all_there_is_only_with_the_files_that_nobody_can_prove() 
     let ledger = Ledger::upgraded_from(Format::V2, 1);
     let holds_16384 = |number: &usize| ledger.sealed(*number).last() >= Seqno(16_384);
     let lost = (0..ledger.files.len()).find(holds_16384).unwrap();
-    for is_damaged in [false, true] {
+    let (name, bytes) = &ledger.files[1];
+    // Without its last byte, a segment still has all of its entries.
+    let length = bytes.len();
+    for (kept, is_damaged) in [(length, false), (length - 1, false), (length / 8, true)] {
         let (old, new) = (ledger.disk(|number| number != lost), ledger.disk(|_| false));
         assert!(unprovable(&ledger, &ledger.history(&old, None)).contains(&1));
-        let (name, bytes) = &ledger.files[1];
-        write_atomic(&*old, name, &bytes[..bytes.len() - usize::from(is_damaged)]).unwrap();
+        write_atomic(&*old, name, &bytes[..kept]).unwrap();
         let mut rigs = [
             Rig::of(0, &old, ledger.history(&old, None), None),
             Rig::emptied_of(1, &new, ledger.history(&new, None)),
