@@ -52,9 +52,9 @@ def test_a_damaged_named_snapshot_costs_no_payment(site):
     sealed(archive)[ends[2]].unlink()
     rot(named := snapshots(shutil.copytree(archive, site.dir / "copy"))[ends[-1]])
 
-    refused = service.recover_as_advised("--snapshot", named)
-    expect(not refused.ok and refused.names(named), "a refusal that names the file", refused)
-    expect_kept(service, service.recover_as_advised(), service.paid)
+    recovery = service.recover_as_advised("--snapshot", named)
+    expect(recovery.names(named), "that it names the file", recovery.text)
+    expect_kept(service, recovery, service.paid)
 
 
 def test_a_snapshot_bridges_a_missing_last_segment(site):

@@ -13,6 +13,7 @@ from rigs.operators import (
     approve,
     await_evidence,
     kept,
+    planned,
     settle,
 )
 from rigs.service import KEEPERS, LONG, THREE, expect, require, within
@@ -158,3 +159,21 @@ def test_ready_machines_take_over_from_a_service_that_was_recovered_elsewhere_me
     service.pay(3)
     destroy(service, *OTHERS)
     carry_out(service, ready_plan(service))
+
+
+@pytest.mark.parametrize("onto", [CLEAN, THREE], ids=["empty machines", "the replicas"])
+def test_a_named_snapshot_gives_way_if_it_is_damaged_and_is_refused_if_it_is_missing(service, onto):
+    named = service.office.parent / "named.snapshot"
+    if onto == CLEAN:
+        lose_everything(service)
+    refused = service.recover("--dry-run", "--snapshot", named)
+    expect(not refused.ok and refused.names(named), "a refusal that names it", refused)
+
+    named.write_bytes(min(service.data(KEEPERS[0]).glob("snapshots/*.snapshot")).read_bytes()[:99])
+    dry_run, plan = planned(service, "--snapshot", named)
+    said = dry_run.names(f"{named} is passed over") and dry_run.names("replay the whole ledger")
+    expect(dry_run.ok and said, "a dry run that announces a full replay", dry_run.text)
+    recovery = service.recover("--approved", plan, "--snapshot", named)
+    way = recovery.json.get("path"), [it["file"] for it in recovery.json.get("rejected", [])]
+    expect(way == ("full_replay", [str(named)]), "a full replay in its place", recovery.text)
+    expect_nothing_lost(service, recovery)

@@ -46,7 +46,7 @@ A block that is dated over ten minutes ahead of the keeper's clock waits, unless
 
 ## The verdict
 
-A keeper *holds* a block once it is synced, executes, and uses no id again. Only then does it pledge it, and show it in any answer. After a start it holds at once what it had pledged, and judges all that is not sealed again.
+A keeper *holds* a block once it is synced, executes, and uses no id again. Only then does it pledge it, and show it in any answer. After a start it holds at once what it had pledged, restores its state from that part alone, and judges all that is not sealed again. If [a start dies of the rest](../decisions/entries-beyond-the-pledge.md), the next sets that aside.
 
 | what it finds | what the keeper does |
 | --- | --- |

@@ -35,7 +35,8 @@ than a million transactions. Snapshots are tried newest first.
 
 | what is found | what happens |
 | --- | --- |
-| a receipt that the anchor signed, or a sidecar that verifies, dangling links or not | The snapshot is used. |
+| a receipt that the anchor signed, for [evidence that counts](../decisions/which-evidence-counts.md); or a sidecar that verifies and ends with this log's link, dangling links or not | The snapshot is used. |
+| the anchor's receipt for evidence that the log lacks | It is passed over. Only a last resort, or a ledger without keepers, takes it to cross a gap. |
 | no sidecar, a damaged one, another snapshot's, or one that stops short of the anchor | The chain and the inclusion proof are built from the ledger, and verified the same way. |
 | a forged, reordered, gapped or ambiguous chain; a bad receipt or name; a piece with no good copy | The snapshot is rejected with that reason, and the next is tried. |
 | a sound snapshot of a later cut than the tail's start | It is passed over. |

@@ -18,6 +18,7 @@ use kedge_trust::{Anchor, Checkpoint, Epoch, Format, Lineage, Link, Seqno};
 use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::Mirror;
+use super::backing::Claim;
 use super::known::{NOTED_STEPS, is_whole};
 use super::pieces::{HeldSnapshot, Stock, proven_evidence};
 use super::relay::{RUN_BYTES, Run, Span};
@@ -71,6 +72,7 @@ struct Executed {
     /// The states at the last cuts.
     cuts: Vec<State>,
     own: Option<OwnDirectory>,
+    claim: Option<Claim>,
 }
 
 /// Open from when a verified state is loaded until the round ends.
@@ -86,6 +88,10 @@ impl MirrorState {
     pub async fn reached(&self, seqno: Seqno) -> Option<Applied> {
         self.wait(|applied| applied.is_none_or(|applied| applied.seqno >= seqno))
             .await
+    }
+
+    pub fn are_own(&self) -> bool {
+        self.0.borrow().as_ref().is_some_and(Applied::is_own)
     }
 
     pub async fn opened(&self) {
@@ -111,11 +117,13 @@ impl MirrorState {
 }
 
 impl Mirror {
-    /// Opens the books, and keeps them up with the backlog.
+    /// Opens the books, and keeps them up with the backlog. They are not the anchor's own, and so answer no
+    /// read, until that has borne out any `claim`.
     pub(super) async fn keep_books(
         self: &Arc<Self>,
         executor: Arc<RwLock<Executor>>,
         mut epoch: Option<Epoch>,
+        mut claim: Option<Claim>,
     ) -> Result<Infallible, Setback> {
         let mut relay = self.follower.relay.subscribe();
         let mut cuts: VecDeque<State> = VecDeque::new();
@@ -123,7 +131,11 @@ impl Mirror {
         *self.roots.lock() = Roots::default();
         self.note_root(&executor.read());
         loop {
-            let seqno = self.show(&executor, epoch, own);
+            claim.take_if(|it| it.holds(&self.swarm.anchor, executor.read().state()));
+            if claim.is_none() {
+                self.offer_to_successor(&executor);
+            }
+            let seqno = self.show(&executor, epoch, own.filter(|_| claim.is_none()));
             let (runs, end, published) = {
                 let relayed = relay.borrow_and_update();
                 (
@@ -132,7 +144,7 @@ impl Mirror {
                     relayed.published.clone(),
                 )
             };
-            if let Some((cut, receipt)) = published
+            if let Some((cut, receipt)) = published.filter(|_| claim.is_none())
                 && let Some(index) = cuts.iter().position(|state| state.seqno() == cut)
             {
                 let state = cuts.drain(..=index).next_back().expect("it is there");
@@ -147,14 +159,14 @@ impl Mirror {
             let live = Span::last(last) == end
                 || self.swarm.stock.oldest().is_none() && self.is_rejoining();
             let (mirror, books) = (self.clone(), executor.clone());
-            let execute = move || mirror.execute(&books, &runs, live, own);
+            let execute = move || mirror.execute(&books, &runs, live, (own, claim));
             let executed = offload(execute).await?;
             cuts.extend(executed.cuts);
             cuts.drain(..cuts.len().saturating_sub(PENDING_CUTS));
             if own.is_none() && executed.own.is_some() {
                 tracing::info!("the books have reached this identity's own blocks");
             }
-            own = executed.own;
+            (own, claim) = (executed.own, executed.claim);
         }
     }
 
@@ -164,12 +176,13 @@ impl Mirror {
         executor: &RwLock<Executor>,
         runs: &[Run],
         is_live: bool,
-        own: Option<OwnDirectory>,
+        (own, claim): (Option<OwnDirectory>, Option<Claim>),
     ) -> Result<Executed, Setback> {
         let (home, anchor) = (&self.home, &self.swarm.anchor);
         let mut executed = Executed {
             cuts: Vec::new(),
             own,
+            claim,
         };
         for run in runs {
             let _turn = home.executing.lock();
@@ -187,6 +200,10 @@ impl Mirror {
             self.mirror_status.lock().checkpoint = Some(opened.checkpoint);
             let stock = is_live.then_some(&self.swarm.stock);
             for block in new {
+                if let Some(claim) = &mut executed.claim {
+                    (claim.note(anchor, executor.read().state(), block))
+                        .map_err(Setback::Forged)?;
+                }
                 replay(executor, block, stock, &mut executed.cuts)?;
                 self.note_root(&executor.read());
             }
@@ -197,6 +214,14 @@ impl Mirror {
             }
         }
         Ok(executed)
+    }
+
+    /// Lets the next identity go on from these books.
+    fn offer_to_successor(&self, executor: &Arc<RwLock<Executor>>) {
+        let mut kept = self.home.books.lock();
+        if !self.stopped.is_cancelled() {
+            kept.get_or_insert_with(|| executor.clone());
+        }
     }
 
     fn note_root(&self, executor: &Executor) {

@@ -8,11 +8,12 @@
 //!
 //! Invariants:
 //! - State comes only from pieces under evidence that the anchor signed, and from blocks that the
-//!   anchor signed as committed. Other mirrors are believed in nothing else.
+//!   anchor signed as committed. The feed must bear that evidence out ([`backing`]). Other mirrors are believed in nothing else.
 //! - A read waits for a commit point that a replica confirmed after the read arrived.
 //! - Ledger data goes only to keys that the ledger lists as mirrors.
 
 mod anchor_file;
+mod backing;
 mod backoff;
 mod books;
 mod chance;
@@ -190,6 +191,7 @@ impl Mirror {
                     network,
                     anchor,
                     stock: Stock::default(),
+                    shunned: Default::default(),
                     cache: Cache::new(disk, home.old_ledger.is_none()),
                 },
                 books: MirrorState::default(),

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kedge_books::{Executor, Member, State};
 use kedge_protocol::Refusal;
 use kedge_tasks::offload;
@@ -15,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Mirror;
+use super::backing::{Claim, PATIENCE};
 use super::backoff::Backoff;
 use super::host::Fleet;
 use super::pieces::{Fetched, HeldSnapshot, Unavailable};
@@ -34,6 +36,8 @@ const MARGIN: u64 = 1 << 14;
 const REJOINING: Duration = Duration::from_secs(30);
 
 type Books = Arc<RwLock<Executor>>;
+/// New books, their feed, and the receipt of any snapshot that was fetched for them.
+type Started = (Executor, AbortOnDropHandle<Gone>, Option<(Bytes, Claim)>);
 
 /// A recovery that the mirror has followed.
 pub(super) struct Rejoining {
@@ -61,6 +65,12 @@ pub(super) enum Setback {
     Behind,
     #[error("this mirror's state is wrong, and is being fetched again: {0}")]
     Diverged(String),
+    #[error("the snapshot that this mirror fetched is forged, and is passed over: {0}")]
+    Forged(String),
+    #[error(
+        "the feed has not brought the evidence of this mirror's snapshot, which is passed over"
+    )]
+    Unrecorded,
     #[error("the service's history lacks what this mirror executed, so it is starting again")]
     RolledBack,
 }
@@ -127,7 +137,9 @@ impl Mirror {
         if mirror_status.message.as_ref() != Some(&message) {
             tracing::warn!("{message}");
         }
-        if matches!(setback, Setback::Diverged(_)) && mirror_status.alarms.len() < ALARMS_KEPT {
+        if matches!(setback, Setback::Diverged(_) | Setback::Forged(_))
+            && mirror_status.alarms.len() < ALARMS_KEPT
+        {
             mirror_status.alarms.push(message.clone());
         }
         (mirror_status.current, mirror_status.has_trouble) = (false, true);
@@ -140,13 +152,11 @@ impl Mirror {
         first: bool,
         least: Seqno,
     ) -> Result<std::convert::Infallible, Setback> {
-        let (books, following) = match self.go_on() {
-            Some(kept) => kept,
+        let (books, following, fetched) = match self.go_on() {
+            Some((books, following)) => (books, following, None),
             None => {
-                let (executor, following) = self.start_afresh(first, least).await?;
-                let books = Arc::new(RwLock::new(executor));
-                *self.home.books.lock() = Some(books.clone());
-                (books, following)
+                let (executor, following, fetched) = self.start_afresh(first, least).await?;
+                (Arc::new(RwLock::new(executor)), following, fetched)
             }
         };
         let receipt = self
@@ -154,11 +164,27 @@ impl Mirror {
             .stock
             .newest()
             .and_then(|newest| Receipt::from_bytes(&newest.offer().receipt).ok());
-        tokio::select! {
-            ended = self.keep_books(books, receipt.map(|receipt| receipt.epoch())) => ended,
+        let (epoch, claim) = (
+            receipt.map(|it| it.epoch()),
+            fetched.as_ref().map(|it| it.1),
+        );
+        let is_overdue = async {
+            sleep(PATIENCE).await;
+            claim.is_some() && !self.books.are_own()
+        };
+        let Err(setback) = tokio::select! {
+            ended = self.keep_books(books, epoch, claim) => ended,
+            true = is_overdue => Err(Setback::Unrecorded),
             _gone = following => Err(Setback::Behind),
             () = self.contradicted.notified() => Err(Setback::RolledBack),
+        };
+        if let Some((receipt, claim)) = fetched.filter(|_| !self.books.are_own()) {
+            self.swarm.stock.remove(claim.evidence.seqno);
+            if !matches!(setback, Setback::Behind | Setback::RolledBack) {
+                self.swarm.shunned.add(receipt);
+            }
         }
+        Err(setback)
     }
 
     /// Goes on from the books that the mirror had before a recovery. It needs no introduction.
@@ -175,11 +201,7 @@ impl Mirror {
         Some((books, self.follow_from(from)))
     }
 
-    async fn start_afresh(
-        self: &Arc<Self>,
-        first: bool,
-        least: Seqno,
-    ) -> Result<(Executor, AbortOnDropHandle<Gone>), Setback> {
+    async fn start_afresh(self: &Arc<Self>, first: bool, least: Seqno) -> Result<Started, Setback> {
         // Dead addresses would delay the introduction. They are tried again in later rounds.
         let peers = match self.rejoining.as_ref().filter(|_| first) {
             Some(rejoining) => rejoining.replicas.clone(),
@@ -193,7 +215,8 @@ impl Mirror {
             }
             Err(refusal) if first => {
                 self.mirror_status.lock().has_trouble = true;
-                Ok(self.resume_alone().await.ok_or(refusal)?)
+                let (executor, following) = self.resume_alone().await.ok_or(refusal)?;
+                Ok((executor, following, None))
             }
             Err(refusal) => Err(refusal.into()),
         }
@@ -231,14 +254,18 @@ impl Mirror {
         self: &Arc<Self>,
         introduction: Introduction,
         took: Duration,
-    ) -> Result<(Executor, AbortOnDropHandle<Gone>), Setback> {
+    ) -> Result<Started, Setback> {
         let position = Arc::new(introduction.position);
         self.fleet.send_replace(Some(Fleet::introduced(
             position.clone(),
             introduction.as_of,
         )));
         let Some(floor) = introduction.floor else {
-            return Ok((Executor::new(State::empty()), self.follow_from(Seqno(0))));
+            return Ok((
+                Executor::new(State::empty()),
+                self.follow_from(Seqno(0)),
+                None,
+            ));
         };
         self.mirror_status.lock().message = Some("fetching a snapshot".into());
         let began = Instant::now();
@@ -250,11 +277,19 @@ impl Mirror {
         let Fetched { pieces, tally } = fetch.complete(&verified.held_snapshot).await?;
         let fetched = began.elapsed();
         self.mirror_status.lock().message = Some("catching up with the ledger".into());
+        let claimed = (
+            verified.held_snapshot.offer().receipt.clone(),
+            Claim::new(verified.evidence),
+        );
         let state = offload(move || verified.load(pieces))
             .await
             .map_err(Setback::diverged)?;
         tracing::info!(%seqno, ?chosen, ?fetched, loaded = ?began.elapsed(), ?tally, "fetched a snapshot");
-        Ok((offload(|| Executor::new(state)).await, following))
+        Ok((
+            offload(|| Executor::new(state)).await,
+            following,
+            Some(claimed),
+        ))
     }
 
     /// With nobody to introduce it, a mirror starts from its own disk, so that it can serve others.
@@ -307,6 +342,7 @@ impl Mirror {
         loop {
             sleep(LOOK_EVERY).await;
             let newest = self.swarm.stock.newest().filter(|it| it.is_complete());
+            let newest = newest.filter(|_| self.books.are_own());
             if let Some(newest) = newest.filter(|it| Some(it.digest()) != saved) {
                 let digest = newest.digest();
                 if self.swarm.cache.save(newest).await {

@@ -66,9 +66,9 @@ requests! {
         KeeperRecord(KeeperRecord) -> KeeperRecorded,
         KeeperWithdraw(KeeperWithdraw) -> bool,
         MandatedFence(MandatedFence) -> DiskReport,
-        Stage(Stage) -> (),
+        Stage(Stage) -> Tried,
         WatchStaging(WatchStaging) -> Option<Progress>,
-        TryChoices(TryChoices) -> (),
+        TryChoices(TryChoices) -> Tried,
         AskVacancy(AskVacancy) -> Vacancy,
         Enlist(Enlist) -> Enlisted,
         AskLacking(AskLacking) -> Lacking,
@@ -77,6 +77,16 @@ requests! {
         SignedWithdraw(SignedWithdraw) -> bool,
         KeeperAccept(KeeperAccept) -> Signed<Acceptance>,
         AcceptedRecord(AcceptedRecord) -> KeeperRecorded,
+    }
+}
+
+/// What a trial has to say of the way that it took. Release 0.6.0 sends no bytes, and reads none.
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Tried(pub Vec<Warning>);
+
+impl<'de> Deserialize<'de> for Tried {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Ok(Self(Vec::deserialize(from).unwrap_or_default()))
     }
 }
 
@@ -457,7 +467,7 @@ pub struct KeepFile {
 /// The operator's say in how the state is restored.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Choices {
-    /// The only snapshot to try, as a path on the replicas' machines.
+    /// The snapshot to try, as a path on the replicas' machines.
     pub snapshot: Option<PathBuf>,
     pub full_replay: bool,
     /// Receipts that the ledger must hold, each with a name for messages.

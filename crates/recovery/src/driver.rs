@@ -83,17 +83,18 @@ async fn opened((ending, connections): (Ending, Arc<Connections>)) -> Result<Out
 
 /// Says what [`recover`] would do, or refuses as it would before its first change.
 ///
-/// If it `proposes` a plan, the empty machines have begun to restore. They do not wait for the survey of
+/// If it `proposes` a plan or names a snapshot, the empty machines have begun to restore. They do not wait for the survey of
 /// the history, which takes seconds if it has to read an archive.
 pub async fn dry_run(plan: Plan, network: Arc<dyn Network>) -> Result<(Preview, Staging), Refused> {
-    let proposes = plan.proposes;
+    // Only a restore shows whether a named snapshot will do.
+    let restores = plan.proposes || plan.choices.snapshot.is_some();
     let (ending, connections) = drive(plan, network.clone(), Run::Dry).await;
     let mut preview = match ending {
         Ending::Previewed(preview) => *preview,
         Ending::Refused(why) => return Err(why),
         Ending::Opened(_) => unreachable!("a dry run opens nothing"),
     };
-    preview.to_stage.take_if(|_| !proposes);
+    preview.to_stage.take_if(|_| !restores);
     let staging = stage(&preview, network, connections.clone()).shared();
     if let Some(survey) = preview.to_survey.take() {
         let (history, warning) = tokio::select! {

@@ -167,7 +167,7 @@ struct Rounds {
     merges: Round<Searched>,
     prefetches: Round<()>,
     rehearsals: Round<Rehearsed>,
-    trials: Round<()>,
+    trials: Round<kedge_protocol::steps::Tried>,
     fences: Round<DiskReport>,
     restores: Round<Prepared>,
     confirmations: Round<Vitals>,

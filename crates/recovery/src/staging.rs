@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, ready};
 use kedge_books::Member;
 use kedge_peer::Network;
-use kedge_protocol::steps::{KeeperLook, Stage, WatchStaging};
+use kedge_protocol::steps::{KeeperLook, Stage, Tried, WatchStaging};
 use kedge_protocol::{Connection, Connections, Refusal, Request};
 use kedge_trust::Fingerprint;
 use serde::Serialize;
@@ -27,6 +27,9 @@ pub struct Staged {
     pub ready: Vec<String>,
     /// Each of the others, and why.
     pub not_ready: Vec<String>,
+    /// Why a named snapshot was not used, and what was done in its place.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub passed_over: BTreeSet<String>,
 }
 
 /// Ends once each new replica that has no ledger is ready, has failed, or is silent. They go on if this
@@ -78,7 +81,10 @@ async fn restore_all(
     let mut staged = Staged::default();
     for (Member { name, .. }, result) in step.restorers.iter().zip(join_all(restores).await) {
         match result {
-            Ok(()) => staged.ready.push(name.clone()),
+            Ok(Tried(said)) => {
+                staged.ready.push(name.clone());
+                (staged.passed_over).extend(said.iter().map(ToString::to_string));
+            }
             Err(why) => staged.not_ready.push(format!("{name}: {why}")),
         }
     }
@@ -89,7 +95,7 @@ async fn restore_on(
     (machine, watched): (Connection, Connection),
     identity: Fingerprint,
     step: Stage,
-) -> Result<(), Refusal> {
+) -> Result<Tried, Refusal> {
     let (call, watch) = (step.under(identity), WatchStaging.under(identity));
     let silence = async {
         loop {
@@ -109,6 +115,7 @@ async fn restore_on(
 /// Whole lines, or nothing.
 impl fmt::Display for Staged {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (self.passed_over.iter()).try_for_each(|why| writeln!(f, "Warning: {why}"))?;
         if !self.ready.is_empty() {
             let names = self.ready.join(", ");
             writeln!(f, "Ready, with the state in memory for an hour: {names}.")?;

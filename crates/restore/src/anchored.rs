@@ -9,7 +9,7 @@ use std::thread;
 
 use kedge_books::State;
 use kedge_reader::{ProvenSegment, Reader, Tree, Walk};
-use kedge_store::{Head, Manifest, Prefix, SegmentName, Tail};
+use kedge_store::{FileSource, Head, Manifest, Prefix, SegmentName, Tail};
 use kedge_trust::{
     Anchor, Chain, Epoch, Evidence, Format, LedgerId, Link, ProvenEvidence, Seqno, Sidecar, merkle,
 };
@@ -37,6 +37,11 @@ pub(crate) struct AnchoredLedger {
     /// What the tail records, by the cut that it describes.
     pub evidence: BTreeMap<Seqno, ProvenEvidence>,
     pub newest_proven_cut: Mutex<Option<ProvenCut>>,
+    pub tail: Tail,
+    /// The first source, and the second unless that is the archive.
+    pub near: Vec<Arc<dyn FileSource>>,
+    /// Whether the evidence that is recorded at a seqno [counts](Self::counts).
+    pub verdicts: Mutex<BTreeMap<Seqno, bool>>,
 }
 
 /// A sealed segment, with what the ledger records about the cut that ends it.
@@ -69,7 +74,12 @@ impl AnchoredLedger {
                 reader.chain(&anchor, &head, &known).unwrap_or(chain)
             }
         };
+        let mut near = sources.sources.iter().take(2).cloned();
+        let (first, second) = (near.next(), near.find(|it| !it.is_archive()));
         Ok(AnchoredLedger {
+            tail: tail.clone(),
+            near: first.into_iter().chain(second).collect(),
+            verdicts: Mutex::default(),
             reader,
             id: head.ledger,
             anchor: anchor.clone(),
@@ -251,7 +261,7 @@ impl Iterator for Segments<'_> {
             let later = self.evidence.split_off(&segment.last().next());
             let mut passed = std::mem::replace(&mut self.evidence, later);
             Recorded {
-                evidence: passed.remove(&segment.last()),
+                evidence: (passed.remove(&segment.last())).filter(|it| !self.ledger.doubts(it)),
                 segment,
             }
         }))

@@ -11,13 +11,13 @@ mod segments;
 use kedge_books::State;
 use kedge_store::FileSource;
 use kedge_store::snapshot::SnapshotFile;
-use kedge_trust::{Anchor, Chain, Code, Epoch, Fingerprint, Seqno};
+use kedge_trust::{Anchor, Chain, Code, Epoch, Fingerprint, Hash, Seqno};
 use serde::Serialize;
 
 use self::files::Truth;
 use self::segments::Start;
 use crate::anchored::AnchoredLedger;
-use crate::candidate::{Candidate, Loaded, Pieces, Sidecars, Unused};
+use crate::candidate::{Candidate, Loaded, Pieces, Proof, Unused};
 use crate::progress::{Phase, Progress};
 use crate::restore::prove_all;
 use crate::restored::StateOrigin;
@@ -101,7 +101,7 @@ fn check_all(
     }
     let start = start_before(new_from, ledger, sources, progress)?;
     let first = start.state.seqno().next();
-    let (replayed, audited) = ranges::check(ledger, start, tail.head(), progress, &mut found)?;
+    let (mut replayed, audited) = ranges::check(ledger, start, tail.head(), progress, &mut found)?;
     ids::check(ledger, replayed.manifest.as_ref(), tail, &mut found)?;
     let truth = Truth {
         ledger: ledger.id,
@@ -115,8 +115,13 @@ fn check_all(
     if let Some(damage) = Error::all_of(std::mem::take(&mut found.damage)) {
         return Err(damage);
     }
-    let (snapshots_verified, rejected) =
-        check_snapshots(ledger, sources, first, progress, &mut found.warnings)?;
+    let (snapshots_verified, rejected) = check_snapshots(
+        ledger,
+        sources,
+        (first, replayed.executor.digest()),
+        progress,
+        &mut found.warnings,
+    )?;
     let mut report = origin
         .restored(replayed, None, rejected, tail)
         .finish(tail)?
@@ -178,7 +183,7 @@ fn start_before(
     };
     let mut pieces = Pieces::new(sources);
     let load = |candidate: Candidate| {
-        let loaded = candidate.load(ledger, &mut pieces, Sidecars::Ignore, progress);
+        let loaded = candidate.load(ledger, &mut pieces, Proof::Ledger, progress);
         let Loaded {
             state, manifest, ..
         } = loaded.ok()?;
@@ -196,11 +201,12 @@ fn start_before(
     })
 }
 
-/// Loads each snapshot from the pieces on its own source. Gives how many verify, and the others.
+/// Loads each snapshot from the pieces on its own source. Gives how many verify, and the others. `digest` is
+/// that of the last cut.
 fn check_snapshots(
     ledger: &AnchoredLedger,
     sources: &Sources,
-    first: Seqno,
+    (first, digest): (Seqno, Hash),
     progress: &Progress,
     warnings: &mut Vec<Warning>,
 ) -> Result<(u64, Vec<Rejected>), Error> {
@@ -211,22 +217,37 @@ fn check_snapshots(
         candidates.retain(|candidate| candidate.named_for().is_none_or(|cut| cut.0 >= first.0 - 1));
         progress.begin(Phase::CheckingSnapshots, candidates.len() as u64);
         for candidate in candidates {
-            match candidate.load(ledger, &mut pieces, Sidecars::Use, &Progress::default()) {
+            let mut load = |proof| candidate.load(ledger, &mut pieces, proof, &Progress::default());
+            let loaded = match load(Proof::Sidecar) {
+                Err(Unused::Unrecorded(_, said)) if said.state == digest => load(Proof::Receipt),
+                loaded => loaded,
+            };
+            match loaded {
                 Ok(_) => verified += 1,
                 Err(Unused::Ledger(error)) => return Err(error),
                 // A running node may have made or thinned snapshots since the audit began.
                 Err(Unused::Ahead) => {}
                 Err(_) if candidate.is_gone() => {}
-                Err(Unused::Rejected(reason) | Unused::BadSidecar(reason))
-                    if is_of_lost_branch(&candidate, ledger) =>
-                {
+                Err(Unused::Unrecorded(reason, said)) if said.seqno < ledger.top.seqno() => {
+                    let message = format!("{} was not checked: {}", reason.file, reason.message);
+                    warnings.push(Warning::new(Code::NotChecked, message));
+                }
+                Err(
+                    Unused::Rejected(reason)
+                    | Unused::BadSidecar(reason)
+                    | Unused::Unrecorded(reason, _),
+                ) if is_of_lost_branch(&candidate, ledger) => {
                     let message = format!(
                         "{} is of a branch whose loss was accepted, and was not checked",
                         reason.file
                     );
                     warnings.push(Warning::new(Code::UnusedFiles, message));
                 }
-                Err(Unused::Rejected(reason) | Unused::BadSidecar(reason)) => rejected.push(reason),
+                Err(
+                    Unused::Rejected(reason)
+                    | Unused::BadSidecar(reason)
+                    | Unused::Unrecorded(reason, _),
+                ) => rejected.push(reason),
             }
             progress.advance(1)?;
         }

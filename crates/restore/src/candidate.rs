@@ -28,11 +28,15 @@ pub struct Candidate {
     home: Arc<dyn FileSource>,
 }
 
-/// Where a snapshot's chain may come from.
+/// What may speak for a snapshot.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Sidecars {
-    Use,
-    Ignore,
+pub(crate) enum Proof {
+    /// The ledger, with the chain in any sidecar.
+    Sidecar,
+    /// The ledger, with its own chain.
+    Ledger,
+    /// The anchor's receipt, also for evidence that the log lacks or that a gap hides.
+    Receipt,
 }
 
 /// Why a snapshot was not used.
@@ -40,6 +44,8 @@ pub(crate) enum Unused {
     Rejected(Rejected),
     /// Rejected for what its sidecar holds, so the ledger's own chain might yet verify it.
     BadSidecar(Rejected),
+    /// The log ends before its evidence, which claims this. So it may be true or forged.
+    Unrecorded(Rejected, Box<Evidence>),
     /// It is of a later cut than the tail's start, as a peer's may be.
     Ahead,
     /// The ledger after it cannot be proved, which rules out every older snapshot too.
@@ -126,6 +132,14 @@ impl Candidate {
             .is_err_and(|error| Miss::of(&error) == Miss::Absent)
     }
 
+    /// Refuses a file that is missing, or that cannot be read. What it holds is not looked at.
+    pub fn check_readable(&self) -> Result<(), Rejected> {
+        match SnapshotFile::read(&*self.source, &self.name) {
+            Err(error) if error.miss() != Miss::Damaged => Err(self.failed(error)),
+            _ => Ok(()),
+        }
+    }
+
     /// Its name on its source.
     pub fn name(&self) -> &str {
         &self.name
@@ -180,11 +194,11 @@ impl Candidate {
         &self,
         ledger: &AnchoredLedger,
         pieces: &mut Pieces,
-        sidecars: Sidecars,
+        proof: Proof,
         progress: &Progress,
     ) -> Result<Loaded, Unused> {
         let (file, cut) = self.read()?;
-        let beside = (sidecars == Sidecars::Use)
+        let beside = (proof == Proof::Sidecar)
             .then(|| self.sidecar())
             .flatten()
             .and_then(Result::ok);
@@ -204,6 +218,13 @@ impl Candidate {
         if cut > ledger.top.seqno() {
             return Err(self.ahead(proven.is_some(), cut, ledger));
         }
+        let is_anchors = file.receipt.signer() == ledger.anchor.key();
+        let mut links = beside.iter().flat_map(|it| &it.links);
+        // A stolen key endorses a parent of its thief's own.
+        if proven.is_some() && !is_anchors && !links.any(|it| Some(it) == ledger.link()) {
+            let problem = "its chain does not end with this ledger's endorsement";
+            return Err(Unused::BadSidecar(self.reject(Code::ChainForged, problem)));
+        }
         progress.begin(Phase::LoadingSnapshot, 0);
         let (evidence, chain_from) = match proven {
             Some(proven) => (self.evidence(Ok(proven))?, chain_from),
@@ -215,9 +236,15 @@ impl Candidate {
                 )
             }
         };
+        let (at, end) = (evidence.recorded_at(), ledger.tail.last_seqno());
+        if at > end && proof != Proof::Receipt {
+            let problem = format!("its evidence is at seqno {at}, and the log ends at seqno {end}");
+            let rejected = self.reject(Code::NotEndorsed, problem);
+            return Err(Unused::Unrecorded(rejected, Box::new(*evidence)));
+        }
         let state = pieces.load(self, &file, &evidence)?;
         // What the chain endorses is in this ledger. The anchor itself may have signed two logs.
-        let is_own = file.receipt.signer() == ledger.anchor.key() || cut == ledger.top.seqno();
+        let is_own = is_anchors || cut == ledger.top.seqno();
         let at_cut = is_own.then(|| ledger.reader.tree_at(&ledger.top, cut).ok());
         // A gap may hide the cut. The digest that the state must lead to shows the same.
         if at_cut
@@ -230,6 +257,9 @@ impl Candidate {
                     format!("this ledger has no such cut at seqno {cut}"),
                 )
                 .into());
+        }
+        if is_anchors {
+            self.check_backing(ledger, &evidence, &state, proof)?;
         }
         let epoch = file.receipt.epoch();
         let chain_links = ledger.epoch.0.saturating_sub(epoch.0);
@@ -252,6 +282,38 @@ impl Candidate {
             file,
             used,
         })
+    }
+
+    /// Refuses `evidence` for which only the anchor's signature speaks.
+    fn check_backing(
+        &self,
+        ledger: &AnchoredLedger,
+        evidence: &ProvenEvidence,
+        state: &State,
+        proof: Proof,
+    ) -> Result<(), Unused> {
+        let (at, end) = (evidence.recorded_at(), ledger.tail.last_seqno());
+        let fault = || -> Result<_, Error> {
+            Ok(if at > end {
+                None
+            } else if !ledger.records(evidence)? {
+                Some(format!("this ledger has no such evidence at seqno {at}"))
+            } else if !ledger.counts(evidence, state.directory())? {
+                Some(format!(
+                    "most keepers have not signed its evidence at seqno {at}"
+                ))
+            } else {
+                None
+            })
+        };
+        let leads_on = || matches!(ledger.newest_proven_cut(evidence.seqno), Ok(Some(_)));
+        match fault() {
+            Ok(None) => Ok(()),
+            Ok(Some(problem)) => Err(self.reject(Code::NotEndorsed, problem).into()),
+            // A gap hides the evidence. The digest that the state must lead to shows the same.
+            Err(_) if proof == Proof::Receipt || leads_on() => Ok(()),
+            Err(hidden) => Err(Unused::Ledger(hidden)),
+        }
     }
 
     /// Proves the receipt with the chain that the ledger itself holds, and gives that as a sidecar.

@@ -14,7 +14,7 @@ pub use gaps::Gap;
 pub use lineage::{Kinship, Reign};
 
 use crate::anchored::AnchoredLedger;
-use crate::candidate::{Candidate, Pieces, Sidecars, Unused};
+use crate::candidate::{Candidate, Pieces, Proof, Unused};
 use crate::progress::{Phase, Progress};
 use crate::{ChainFrom, Error, Loss, Options, Rejected, Report, Sources, drill, furthest};
 
@@ -156,13 +156,13 @@ fn judge_all(
 }
 
 fn judge(candidate: &Candidate, ledger: &AnchoredLedger, pieces: &mut Pieces) -> Usability {
-    match candidate.load(ledger, pieces, Sidecars::Use, &Progress::default()) {
+    match candidate.load(ledger, pieces, Proof::Sidecar, &Progress::default()) {
         Ok(loaded) => Usability::Verified {
             chain_links: loaded.used.chain_links,
             chain_from: loaded.used.chain_from,
         },
         Err(Unused::Rejected(rejected) | Unused::BadSidecar(rejected)) => rejected.into(),
-        Err(Unused::Ahead) => Usability::Ahead,
+        Err(Unused::Ahead | Unused::Unrecorded(..)) => Usability::Ahead,
         Err(Unused::Ledger(error)) => Usability::Rejected(Reason {
             message: format!("the ledger after it cannot be proved: {error}"),
             ..Reason::from(&error)

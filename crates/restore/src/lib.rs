@@ -8,12 +8,14 @@
 //!
 //! Trust starts at the anchor's signature on the tail (`tail`), and runs back through the sealed
 //! segments' summaries (`anchored`). Snapshots (`candidate`), deltas and transactions are
-//! used only once proved that way, and the state then moves forward (`replay`).
+//! used only once proved that way, and the state then moves forward (`replay`). That key may be
+//! stolen, so the state must also rest on evidence for which more speaks (`backing`).
 //!
 //! All calls block. Reads run on many threads; writes happen in order on the caller's.
 
 mod anchored;
 mod audit;
+mod backing;
 mod backup;
 mod branches;
 mod candidate;

@@ -41,7 +41,8 @@ impl AnchoredLedger {
         while tree.seqno() > floor {
             let segment = self.reader.last_segment(&tree)?;
             let evidence = recorded.remove(&tree.seqno());
-            if let Some(evidence) = evidence.filter(|_| tree.seqno() <= latest) {
+            if let Some(evidence) = evidence.filter(|it| tree.seqno() <= latest && !self.doubts(it))
+            {
                 let manifest = evidence
                     .manifest
                     .map(|_| self.reader.manifest(&segment, &evidence));

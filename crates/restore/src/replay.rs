@@ -63,6 +63,17 @@ pub(crate) fn replay(
         let crossing = in_batches(segments.into_iter().flatten().take_while(is_due), |batch| {
             run.cross(batch)
         });
+        // Slices may have led to that cut already.
+        let rested_on = ledger
+            .newest_proven_cut
+            .lock()
+            .as_ref()
+            .map(|it| it.evidence);
+        if let Some(it) = rested_on.filter(|it| it.seqno == run.state.get().seqno())
+            && !ledger.counts(&it, run.state.get().directory())?
+        {
+            return Err(Stopped::FalseCopy);
+        }
         match crossing.and_then(|()| evidence.map_or(Ok(()), |it| run.state.check(it))) {
             Err(_) if run.met_false_copy => Err(Stopped::FalseCopy),
             crossed => Ok(crossed.map(|()| run.state.get().format())?),

@@ -44,7 +44,8 @@ impl Crossed {
 /// Why a replay stopped. Either way its state is spoilt.
 pub(crate) enum Stopped {
     Failed(Error),
-    /// A copy had the right transactions in false blocks. It will not be read again.
+    /// A copy had the right transactions in false blocks, or evidence did not count. Neither will be
+    /// used again.
     FalseCopy,
 }
 

@@ -7,6 +7,7 @@
 //!    them.
 //! 4. If a gap hides a snapshot's chain, the slices alone.
 //! 5. Failing those, a snapshot whose receipt was lost, if it leads to a proven cut's digest.
+//! 6. Where no keeper can speak for the log, a snapshot whose evidence was lost, by its receipt alone.
 //!
 //! So a sidecar decides how long a restore takes, and never whether it succeeds.
 
@@ -19,10 +20,10 @@ use bytes::Bytes;
 use kedge_books::State;
 use kedge_reader::ProvenSegment;
 use kedge_store::{Fetch, FileSource, Manifest, Tail};
-use kedge_trust::{Anchor, Code, Format, Seqno};
+use kedge_trust::{Anchor, Code, Evidence, Format, Seqno};
 
 use crate::anchored::{AnchoredLedger, in_batches};
-use crate::candidate::{Candidate, Loaded, Pieces, Sidecars, Unused};
+use crate::candidate::{Candidate, Loaded, Pieces, Proof, Unused};
 use crate::divided::{Workers, divided_replay};
 use crate::offered::{Offered, SHORT_LEDGER};
 use crate::progress::{Phase, Progress};
@@ -37,10 +38,12 @@ use crate::{Error, Sources, unendorsed};
 /// The operator's say in a restore.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    /// The only snapshot to try.
+    /// The snapshot to try. If it fails, the others serve only where a full replay cannot.
     pub snapshot: Option<PathBuf>,
     /// Trust nothing derived: hash and execute every transaction from genesis.
     pub full_replay: bool,
+    /// The operators take the replicas' word for the log, so a gap may be crossed on the service key's.
+    pub is_last_resort: bool,
     /// Receipts, by file name, whose transactions [`Restored::finish`] must find in the ledger.
     pub receipts: Vec<(String, Bytes)>,
     pub progress: Arc<Progress>,
@@ -71,22 +74,22 @@ pub fn restore(
         second_chances: Vec::new(),
         behind_gap: None,
         unendorsed: Vec::new(),
+        unrecorded: Vec::new(),
         must_replay: options.full_replay,
     };
     let relay = options.relay.clone().map(|it| origin.meter.on_fetch(it));
     (search.pieces.relay, search.slices.relay) = (relay.clone(), relay);
     let found = match &options.snapshot {
         _ if options.full_replay => search.run([].into_iter()),
-        Some(path) => search.run([Ok(Candidate::at(path).metered(&origin.meter))].into_iter()),
-        None => {
-            let mut offered = Offered::new(ledger, sources);
-            origin.timeline.mark("snapshots listed");
-            match search.run(&mut offered) {
-                Err(error) if error.lacks_files() && offered.insist() => search.run(offered),
-                found => found,
-            }
-        }
+        Some(path) => search.run_named(Candidate::at(path).metered(&origin.meter), sources),
+        None => search.run_offered(sources),
+    };
+    let takes_receipts = options.is_last_resort || anchor.keepers().is_none();
+    let mut found = match found {
+        Err(gap) if gap.lacks_files() && takes_receipts => search.by_receipt().ok_or(gap),
+        found => found,
     }?;
+    search.clear_what_is_borne_out(&mut found);
     let (rejected, warnings) = (search.rejected, search.pieces.take_warnings());
     (origin.jump, origin.crossed_from) = (found.jump, found.crossed_from);
     let mut restored = origin.restored(found.replayed, found.snapshot, rejected, tail);
@@ -170,6 +173,8 @@ struct Search<'a> {
     behind_gap: Option<Candidate>,
     /// Those whose receipts this ledger does not bear out, newest first.
     unendorsed: Vec<Candidate>,
+    /// Those whose evidence lies beyond the log, newest first.
+    unrecorded: Vec<(Candidate, Box<Evidence>)>,
     must_replay: bool,
 }
 
@@ -181,11 +186,53 @@ struct Found {
 }
 
 impl Search<'_> {
+    fn run_offered(&mut self, sources: &Sources) -> Result<Found, Error> {
+        let mut offered = Offered::new(self.ledger, sources);
+        self.timeline.mark("snapshots listed");
+        match self.run(&mut offered) {
+            Err(error) if error.lacks_files() && offered.insist() => self.run(offered),
+            found => found,
+        }
+    }
+
+    /// A path that could not be read is the operator's slip, which no other snapshot should hide.
+    fn run_named(&mut self, named: Candidate, sources: &Sources) -> Result<Found, Error> {
+        match self.run([Ok(named.clone())].into_iter()) {
+            Err(error)
+                if error.lacks_files()
+                    && !self.rejected.is_empty()
+                    && named.check_readable().is_ok() =>
+            {
+                self.run_offered(sources)
+            }
+            found => found,
+        }
+    }
+
+    fn by_receipt(&mut self) -> Option<Found> {
+        let unrecorded = self.unrecorded.iter().map(|(candidate, _)| candidate);
+        let candidates = Vec::from_iter(unrecorded.chain(&self.behind_gap).cloned());
+        candidates.into_iter().find_map(|candidate| {
+            let found = self.try_snapshot(&candidate, Proof::Receipt).ok()?;
+            self.rejected.retain(|it| it.file != candidate.file());
+            Some(found)
+        })
+    }
+
+    /// A log often ends just before a true snapshot's evidence, which is no fault of either.
+    fn clear_what_is_borne_out(&mut self, found: &mut Found) {
+        for (candidate, said) in &self.unrecorded {
+            if said.state == found.replayed.executor.digest() {
+                self.rejected.retain(|it| it.file != candidate.file());
+            }
+        }
+    }
+
     fn run(
         &mut self,
         candidates: impl Iterator<Item = Result<Candidate, Rejected>>,
     ) -> Result<Found, Error> {
-        let outcome = match self.first_usable(candidates, Sidecars::Use) {
+        let outcome = match self.first_usable(candidates, Proof::Sidecar) {
             Ok(Some(found)) => Ok(found),
             // Only derived data can be at fault if proved deltas lead to another state.
             Ok(None) | Err(Error::Diverged { .. }) => self
@@ -197,7 +244,7 @@ impl Search<'_> {
         outcome.or_else(|error| {
             self.progress.advance(0)?;
             let second_chances = std::mem::take(&mut self.second_chances);
-            let found = self.first_usable(second_chances.into_iter().map(Ok), Sidecars::Ignore);
+            let found = self.first_usable(second_chances.into_iter().map(Ok), Proof::Ledger);
             let has_gap = self.behind_gap.is_some() || matches!(error, Error::Ledger(_));
             if let Ok(None) | Err(Error::Ledger(_)) = found
                 && has_gap
@@ -213,7 +260,7 @@ impl Search<'_> {
     fn first_usable(
         &mut self,
         candidates: impl Iterator<Item = Result<Candidate, Rejected>>,
-        sidecars: Sidecars,
+        proof: Proof,
     ) -> Result<Option<Found>, Error> {
         // A gap rules out the snapshots before it, but another source may have a later one.
         let mut gap: Option<(Option<Seqno>, Error)> = None;
@@ -227,7 +274,7 @@ impl Search<'_> {
             {
                 continue;
             }
-            match self.try_snapshot(&candidate, sidecars) {
+            match self.try_snapshot(&candidate, proof) {
                 Ok(found) => return Ok(Some(found)),
                 Err(Unused::Rejected(rejected)) => {
                     (self.unendorsed)
@@ -237,6 +284,11 @@ impl Search<'_> {
                 Err(Unused::BadSidecar(rejected)) => {
                     self.rejected.push(rejected);
                     self.second_chances.push(candidate);
+                }
+                Err(Unused::Unrecorded(rejected, said)) => {
+                    self.rejected.push(rejected);
+                    self.unendorsed.push(candidate.clone());
+                    self.unrecorded.push((candidate, said));
                 }
                 Err(Unused::Ahead) => {}
                 Err(Unused::Ledger(error @ Error::Ledger(_))) => {
@@ -249,7 +301,7 @@ impl Search<'_> {
         gap.map_or(Ok(None), |(_, error)| Err(error))
     }
 
-    fn try_snapshot(&mut self, candidate: &Candidate, sidecars: Sidecars) -> Result<Found, Unused> {
+    fn try_snapshot(&mut self, candidate: &Candidate, proof: Proof) -> Result<Found, Unused> {
         loop {
             self.progress.advance(0).map_err(Unused::Ledger)?;
             let Loaded {
@@ -257,7 +309,7 @@ impl Search<'_> {
                 manifest,
                 file,
                 used,
-            } = self.load(candidate, sidecars)?;
+            } = self.load(candidate, proof)?;
             self.ledger.learn_links(&state);
             match self.catch_up(state, manifest) {
                 Ok(found) => {
@@ -284,7 +336,7 @@ impl Search<'_> {
 
     /// Verifying an old snapshot takes many small reads, one after another. The first candidate
     /// nearly always passes, so the slices that it will need are fetched meanwhile.
-    fn load(&mut self, candidate: &Candidate, sidecars: Sidecars) -> Result<Loaded, Unused> {
+    fn load(&mut self, candidate: &Candidate, proof: Proof) -> Result<Loaded, Unused> {
         let (ledger, slices, in_vain) = (self.ledger, &self.slices, AtomicBool::new(false));
         let is_hopeful = self.rejected.is_empty() && ledger.format > Format::V1;
         let claims = is_hopeful.then(|| {
@@ -299,7 +351,7 @@ impl Search<'_> {
                     timeline.mark("slices fetched");
                 });
             }
-            let loaded = candidate.load(ledger, &mut self.pieces, sidecars, self.progress);
+            let loaded = candidate.load(ledger, &mut self.pieces, proof, self.progress);
             self.timeline.mark("snapshot judged");
             in_vain.store(loaded.is_err(), Relaxed);
             loaded

@@ -46,8 +46,6 @@ pub(crate) struct StateOrigin {
     pub options: Options,
     pub meter: Meter,
     pub timeline: Timeline,
-    /// The tail that it verified.
-    tail: Tail,
     pub started: Instant,
 }
 
@@ -73,7 +71,6 @@ impl StateOrigin {
         let ledger = AnchoredLedger::open(&sources, anchor, tail)?;
         timeline.mark("tail");
         Ok(StateOrigin {
-            tail: tail.clone(),
             timeline,
             ledger,
             sources,
@@ -189,11 +186,12 @@ impl Restored {
     /// Checks that the anchor signed `tail`, unless that is the very one that was restored, or a
     /// beginning of it.
     pub fn verify(&self, tail: &Tail) -> Result<(), Error> {
-        let known = &self.origin.tail.segments;
+        let known = &self.origin.ledger.tail.segments;
         let is_known = tail.segments.len() <= known.len()
             && (tail.segments.iter().zip(known)).all(|(it, known)| it.head == known.head)
-            && tail.entries().count() <= self.origin.tail.entries().count()
-            && (tail.entries().zip(self.origin.tail.entries())).all(|(it, known)| it == known);
+            && tail.entries().count() <= self.origin.ledger.tail.entries().count()
+            && (tail.entries().zip(self.origin.ledger.tail.entries()))
+                .all(|(it, known)| it == known);
         match is_known {
             true => Ok(()),
             false => verify_blocks(&self.origin.ledger.anchor, tail),

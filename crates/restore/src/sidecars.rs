@@ -46,7 +46,9 @@ pub fn write_sidecars(
             Ok((sidecar, _)) => Ok(sidecar.to_bytes()),
             Err(Unused::Ledger(gap)) => Err(candidate.reject(gap.code(), gap)),
             Err(Unused::Rejected(rejected) | Unused::BadSidecar(rejected)) => Err(rejected),
-            Err(Unused::Ahead) => unreachable!("only loading looks at the cut"),
+            Err(Unused::Ahead | Unused::Unrecorded(..)) => {
+                unreachable!("only loading looks at the cut")
+            }
         }
     };
     progress.begin(Phase::CheckingSnapshots, candidates.len() as u64);

@@ -11,6 +11,7 @@ pub mod consent;
 pub mod discard;
 pub mod disks;
 pub mod ended;
+pub mod evidence;
 pub mod fence;
 pub mod histories;
 pub mod history;

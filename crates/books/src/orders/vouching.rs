@@ -4,6 +4,8 @@
 //! and no recovery could load the ledger past them. A keeper cannot wait for its own, which it may never have
 //! again after a restart or a merge. So where operators must sign, a majority of the keepers signs first.
 
+use std::collections::BTreeSet;
+
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Derived, Evidence, Fingerprint, Hash, KeeperList, Signature, Signed};
 use serde::{Deserialize, Serialize};
@@ -24,6 +26,16 @@ impl Finding {
     pub fn statement(&self, identity: Fingerprint) -> Derived {
         let (kind, body) = self.leaf();
         statement(identity, kind, &body)
+    }
+
+    /// Those who have signed it, by the leaf that comes `next` after its own.
+    pub fn signers(&self, identity: Fingerprint, next: &[u8]) -> BTreeSet<Fingerprint> {
+        let body = (leaf::kind(next) == Some(Kind::Vouching)).then(|| leaf::body(next));
+        let word = Signed {
+            statement: self.statement(identity),
+            signatures: (body.and_then(|it| signatures_in(it).ok())).unwrap_or_default(),
+        };
+        word.signers()
     }
 
     pub(crate) fn leaf(&self) -> (Kind, Vec<u8>) {

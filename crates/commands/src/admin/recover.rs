@@ -55,7 +55,7 @@ pub struct Flags {
     /// The newest certificate, which stays unchanged [default: service.pem, which is replaced]
     #[arg(long, value_name = "PEM")]
     pub identity: Option<PathBuf>,
-    /// Use only this snapshot, and refuse if it does not verify
+    /// Try this snapshot; if it fails, replay in full
     #[arg(long, value_name = "FILE")]
     pub snapshot: Option<PathBuf>,
     /// Trust no snapshot or delta: execute every transaction from genesis
@@ -346,8 +346,8 @@ impl Recovery {
                 let path = path.display();
                 tracing::info!("{path} can be approved now, while the empty machines restore");
             }
-            preview.staged = staging.await;
         }
+        preview.staged = staging.await;
         let text = format_args!("{preview}\n{}Nothing was changed.", preview.staged);
         out.print(&preview, text)
     }

@@ -76,7 +76,7 @@ pub struct ImportFlags {
     /// That history's newest certificate
     #[arg(long, value_name = "PEM", requires = "from")]
     identity: Option<PathBuf>,
-    /// Try only this snapshot of that history; if it fails, replay in full
+    /// Try this snapshot of that history; if it fails, replay in full
     #[arg(long, value_name = "FILE", requires = "from")]
     snapshot: Option<PathBuf>,
     /// Execute every transaction of that history from genesis

@@ -19,7 +19,7 @@ use crate::output::Output;
 pub struct Arguments {
     #[command(flatten)]
     ledger: Ledger,
-    /// Try only this snapshot; if it fails, replay in full
+    /// Try this snapshot; if it fails, replay in full
     #[arg(long, value_name = "FILE")]
     snapshot: Option<PathBuf>,
     /// Use no snapshot or delta: hash and execute every transaction from genesis

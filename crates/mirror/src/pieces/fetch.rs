@@ -22,6 +22,7 @@ use super::held_snapshot::Checked;
 use super::link::{Event, Fetcher};
 use super::picker::{Picker, Share, SourceId};
 use super::{Cache, HeldSnapshot, PieceNumber, Stock, Verified};
+use crate::backing::Shunned;
 use crate::backoff::Backoff;
 use crate::chance;
 use crate::position::{ACTIVE_NEIGHBOURS, GATEWAYS, Position};
@@ -49,6 +50,7 @@ pub struct Swarm {
     pub network: Arc<dyn Network>,
     pub anchor: Anchor,
     pub stock: Stock,
+    pub shunned: Shunned,
     pub cache: Cache,
 }
 
@@ -248,6 +250,7 @@ impl Fetch<'_> {
     }
 
     fn verify(&self, offer: Offer, floor: Seqno) -> Option<Verified> {
+        (!self.swarm.shunned.has(&offer.receipt)).then_some(())?;
         let verified = Verified::check(offer, &self.swarm.anchor);
         let verified =
             verified.inspect_err(|error| tracing::warn!("an offered snapshot is refused: {error}"));

@@ -66,7 +66,7 @@ pub struct HeldSnapshot {
 /// A snapshot to be fetched, whose outline the ledger's evidence vouches for.
 pub struct Verified {
     pub held_snapshot: Arc<HeldSnapshot>,
-    evidence: ProvenEvidence,
+    pub evidence: ProvenEvidence,
 }
 
 impl Verified {

@@ -7,13 +7,13 @@ use async_trait::async_trait;
 use kedge_api::feed::{ReplicaStatus, Snapshot, SnapshotState, Source, Subscriber};
 use kedge_api::query::{Answer, Query};
 use kedge_books::{
-    Batch, Block, Change, Executor, FullTerms, Member, NewAccount, Past, Payment, Principal,
-    Request, Signer,
+    Batch, Block, Change, Executor, FullTerms, Member, NewAccount, Past, Payment, Piece, PieceId,
+    Principal, Request, Signer, Unverified,
 };
 use kedge_protocol::Refusal;
 use kedge_restore::{EpochPlan, FirstSegment};
 use kedge_store::{Entry, EntryId, Head, Index, Membership, OpenSegment, Payload, Sealer};
-use kedge_trust::merkle::Nodes;
+use kedge_trust::merkle::{self, CompactRange, Nodes};
 use kedge_trust::{
     Anchor, Checkpoint, Code, Completeness, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId,
     Seqno, ServiceKey, Term,
@@ -180,6 +180,55 @@ impl Ledger {
         books.open_epoch();
         drop(books);
         self.pay(SNAPSHOT_EVERY);
+    }
+
+    /// Gives seeders that start from now on a snapshot with other balances. The service key signs a
+    /// receipt for its evidence, in the place of the true one or so many seqnos `later`.
+    pub fn forge_the_snapshot(&self, later: u64) {
+        let mut books = self.books.lock();
+        let Some(Snapshot {
+            receipt,
+            state: SnapshotState::Past(past),
+        }) = books.snapshot()
+        else {
+            unreachable!("this ledger loads no snapshot")
+        };
+        let piece = |id| match id {
+            PieceId::Balances(0) => {
+                let mut balances = books.sealer.balances_at(&past, 0).unwrap().to_vec();
+                balances[..16].copy_from_slice(
+                    [1_000_000_i64, -1_000_000]
+                        .map(i64::to_le_bytes)
+                        .as_flattened(),
+                );
+                balances.into()
+            }
+            PieceId::Balances(chunk) => books.sealer.balances_at(&past, chunk).unwrap(),
+            _ => past.piece(id).unwrap(),
+        };
+        let mut outline = past.outline().clone();
+        let pieces = (outline.pieces.iter()).map(|it| Piece::decode(it.id, piece(it.id)).unwrap());
+        let pieces = Vec::from_iter(pieces);
+        outline.pieces = pieces.iter().map(|it| *it.entry()).collect();
+
+        let (mut leaf, cut) = (receipt.leaf().to_vec(), outline.frontier.size());
+        let digest = leaf
+            .windows(32)
+            .position(|it| it == past.outline().digest().0);
+        leaf[digest.unwrap()..][..32].copy_from_slice(&outline.digest().0);
+        leaf[..8].copy_from_slice(&(cut + later + 1).to_be_bytes());
+        let hashes = vec![merkle::leaf_hash(&leaf); later as usize + 1];
+        let (mut tree, mut nodes) = (outline.frontier.clone(), Nodes::new());
+        nodes.add_frontier(&tree);
+        nodes.add_leaves(cut, &hashes);
+        tree.append(&CompactRange::of_leaves(cut, &hashes)).unwrap();
+        let path = nodes.inclusion_proof(cut + later, tree.size()).unwrap();
+        let receipt = (books.signer).receipt(tree.seqno(), tree.root(), &leaf, path);
+        let anchor = (books.signer.key).anchor(books.signer.ledger, books.signer.epoch);
+        let evidence = receipt.verify(&anchor, None).unwrap().evidence().unwrap();
+        let state = Unverified::from_pieces(pieces, outline.frontier).unwrap();
+        let state = SnapshotState::Whole(state.verify(&evidence).unwrap().into());
+        books.newest = Some(Snapshot { receipt, state });
     }
 
     /// Makes seeders that start from now on pretend that the ledger ends at its newest snapshot.

@@ -18,6 +18,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
 use super::fleet::{Fleet, Running, until};
+use super::ledger::{SNAPSHOT_EVERY, account};
 use super::seconds;
 use crate::Mirror;
 use crate::packing::pack;
@@ -147,6 +148,23 @@ async fn peers_that_lie_cost_only_the_pieces_that_they_spoilt() {
         received < running.len() as u64 * size * 6 / 5,
         "{received} bytes for a snapshot of {size}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_for_which_only_the_service_key_speaks_answers_no_read() {
+    for later in [0, 1000] {
+        let mut fleet = Fleet::new(3, 1);
+        fleet.ledger.forge_the_snapshot(later);
+        fleet.start_replicas();
+        let running = [fleet.start(0)];
+        for _ in 0..90 {
+            assert_eq!(running[0].balance(&account(0)).await.ok(), None);
+            sleep(seconds(1)).await;
+        }
+        fleet.ledger.pay(SNAPSHOT_EVERY);
+        let alarms = fleet.alarms_once_current(&running, seconds(90)).await;
+        assert_eq!(alarms.iter().any(|it| it.contains("forged")), later == 0);
+    }
 }
 
 /// A configured peer may be a mirror, and so may lie about who the replicas are.

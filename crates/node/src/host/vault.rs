@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use kedge_books::Member;
 use kedge_protocol::Refusal;
-use kedge_store::{LocalDisk, encode_note, if_sound, read_note, write_note};
+use kedge_store::{LocalDisk, Miss, encode_note, if_sound, read_note, write_note};
 use kedge_trust::{Code, Fingerprint, ServiceKey};
 use kedge_wire::files::{self, DRAFT, Readers};
 use parking_lot::Mutex;
@@ -58,6 +58,11 @@ pub trait Vault: Send + Sync {
     /// It is written over itself, so damage reads as none. A failed read is an error.
     fn pledge(&self) -> Result<Option<PledgeNote>, Refusal>;
 
+    /// Whether there is a file that [`Self::pledge`] takes for none.
+    fn has_damaged_pledge(&self) -> bool {
+        false
+    }
+
     /// Stores the note durably with one sync.
     fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal>;
 
@@ -101,6 +106,16 @@ impl KeyFolder {
             paths.extend(is_ours.then(|| file.path()));
         }
         Ok(paths)
+    }
+
+    /// For a note that failed. The `advice`, which ends in its removal, is only for one that is damaged.
+    fn refusal(&self, note: &str, error: kedge_store::Error, advice: &str) -> Refusal {
+        let path = self.0.join(note);
+        let message = match error.miss() {
+            Miss::Damaged => format!("{error}. {advice} {}", path.display()),
+            _ => format!("{error}. Keep {}, and mend its disk", path.display()),
+        };
+        Refusal::new(Code::IoError, message)
     }
 
     fn path(&self, identity: &Fingerprint) -> PathBuf {
@@ -157,15 +172,16 @@ impl Vault for KeyFolder {
         let folder = LocalDisk::new(&self.0);
         let whole = |(note, threshold, past)| OperatorsNote::with(note, threshold, past);
         let join = |(note, threshold)| whole((note, threshold, Default::default()));
-        let with_threshold = (read_note(&folder, OPERATORS).map(|found| found.map(whole)))
-            .or_else(|_| read_note(&folder, OPERATORS).map(|found| found.map(join)));
-        with_threshold.or_else(|_| read_note(&folder, OPERATORS)).map_err(|error| {
-            let message = format!(
-                "{error}. Check that operator.pem is the operator's current certificate, then remove {}",
-                self.0.join(OPERATORS).display()
-            );
-            Refusal::new(Code::IoError, message)
-        })
+        // Only bytes that were read can be of another layout.
+        let read = || match if_sound(read_note(&folder, OPERATORS))? {
+            Some(found) => Ok(found.map(whole)),
+            None => match if_sound(read_note(&folder, OPERATORS))? {
+                Some(found) => Ok(found.map(join)),
+                None => read_note(&folder, OPERATORS),
+            },
+        };
+        let advice = "Check that operator.pem is the operator's current certificate, then remove";
+        read().map_err(|error| self.refusal(OPERATORS, error, advice))
     }
 
     fn put_operators(&self, note: &OperatorsNote) -> Result<(), Refusal> {
@@ -180,15 +196,10 @@ impl Vault for KeyFolder {
     }
 
     fn chosen(&self) -> Result<ChosenNote, Refusal> {
-        let note = read_note(&LocalDisk::new(&self.0), CHOSEN).map_err(|error| {
-            let message = format!(
-                "{error}. It lists the approved plans that this machine has carried out. Destroy \
-                 the operators' copies of those plans, then remove {}",
-                self.0.join(CHOSEN).display()
-            );
-            Refusal::new(Code::IoError, message)
-        });
-        Ok(note?.unwrap_or_default())
+        let advice = "It lists the approved plans that this machine has carried out. Destroy the \
+                      operators' copies of those plans, then remove";
+        let note = read_note(&LocalDisk::new(&self.0), CHOSEN);
+        Ok((note.map_err(|error| self.refusal(CHOSEN, error, advice))?).unwrap_or_default())
     }
 
     fn put_chosen(&self, note: &ChosenNote) -> Result<(), Refusal> {
@@ -196,15 +207,10 @@ impl Vault for KeyFolder {
     }
 
     fn marks(&self) -> Result<MarksNote, Refusal> {
-        let note = read_note(&LocalDisk::new(&self.0), MARKS).map_err(|error| {
-            let message = format!(
-                "{error}. It keeps a data directory that was rolled back from reopening an old \
-                 service. While the other replicas are open, remove {}",
-                self.0.join(MARKS).display()
-            );
-            Refusal::new(Code::IoError, message)
-        });
-        Ok(note?.unwrap_or_default())
+        let advice = "It keeps a data directory that was rolled back from reopening an old service. \
+                      While the other replicas are open, remove";
+        let note = read_note(&LocalDisk::new(&self.0), MARKS);
+        Ok((note.map_err(|error| self.refusal(MARKS, error, advice))?).unwrap_or_default())
     }
 
     fn put_marks(&self, note: &MarksNote) -> Result<(), Refusal> {
@@ -215,14 +221,21 @@ impl Vault for KeyFolder {
         Ok(if_sound(read_note(&LocalDisk::new(&self.0), PLEDGE))?.flatten())
     }
 
+    fn has_damaged_pledge(&self) -> bool {
+        let read = read_note::<PledgeNote>(&LocalDisk::new(&self.0), PLEDGE);
+        read.is_err_and(|error| error.miss() == Miss::Damaged)
+    }
+
     fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal> {
-        let path = self.0.join(PLEDGE);
-        let written = match File::options().write(true).open(&path) {
-            Ok(mut file) => (file.write_all(&encode_note(note))).and_then(|()| file.sync_data()),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                files::replace(&path, &encode_note(note), Readers::Owner)
+        let (path, bytes) = (self.0.join(PLEDGE), encode_note(note));
+        let opened = File::options().write(true).open(&path);
+        let written = match opened.and_then(|file| Ok((file.metadata()?.len(), file))) {
+            Ok((length, mut file)) if length == bytes.len() as u64 => {
+                (file.write_all(&bytes)).and_then(|()| file.sync_data())
             }
-            Err(error) => Err(error),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            // Whatever followed the note would make it void at every start.
+            _ => files::replace(&path, &bytes, Readers::Owner),
         };
         written.map_err(|error| {
             Refusal::new(Code::StorageFailed, format!("{}: {error}", path.display()))
@@ -249,7 +262,7 @@ impl Vault for KeyFolder {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::PermissionsExt;
+    use std::os::unix::fs::{PermissionsExt, symlink};
 
     use super::*;
 
@@ -276,6 +289,32 @@ mod tests {
             .permissions()
             .mode();
         assert_eq!(mode & 0o777, 0o600);
+    }
+
+    #[test]
+    fn a_note_that_cannot_be_read_is_not_called_damaged() {
+        let folder = tempfile::tempdir().unwrap();
+        let vault = KeyFolder(folder.path().into());
+        let refusals = || {
+            [
+                vault.operators().err(),
+                vault.chosen().err(),
+                vault.marks().err(),
+            ]
+        };
+        let paths = [OPERATORS, CHOSEN, MARKS].map(|name| folder.path().join(name));
+        // A link to itself fails every read.
+        paths.iter().for_each(|it| symlink(it, it).unwrap());
+        for why in refusals().map(|it| it.unwrap().message) {
+            assert!(!why.contains("remove") && !why.contains("damaged"), "{why}");
+        }
+        for path in paths {
+            fs::remove_file(&path).unwrap();
+            fs::write(path, [7; 64]).unwrap();
+        }
+        for why in refusals().map(|it| it.unwrap().message) {
+            assert!(why.contains("remove") && why.contains("damaged"), "{why}");
+        }
     }
 
     #[test]

@@ -23,6 +23,7 @@ use tokio::time::Instant;
 
 use super::Keeper;
 use super::supervisor::Job;
+use super::unpledged::pledged_part;
 
 pub enum LogSource {
     Own,
@@ -57,10 +58,14 @@ impl Keeper {
         // A log that starts the ledger is all of it, and a search for snapshots could wait for long.
         let mut contacts = self.contacts();
         contacts.retain(|_| own.head().start.size() > 0);
+        // The pledge stands still while the disk is not whole.
+        let pledged = (self.pledger.under(&anchor.fingerprint()))
+            .filter(|_| self.stance().note.standing.disk == Disk::Whole)
+            .and_then(|entry| pledged_part(&own, entry));
         let restore_own = || {
             self.restore(
                 anchor,
-                own.clone(),
+                (own.clone(), pledged.clone()),
                 self.supply(self.files_of(&contacts, &job.cancelled), false),
                 job,
             )
@@ -118,7 +123,7 @@ impl Keeper {
             (self.life.lock().unsupplied_since).get_or_insert_with(Instant::now);
         })?;
         peers[..=place].rotate_right(1);
-        self.restore(anchor, copy, self.supply(peers, true), job)
+        self.restore(anchor, (copy, None), self.supply(peers, true), job)
             .await
     }
 
@@ -136,10 +141,11 @@ impl Keeper {
         Credit::of(anchor.keepers().map(|_| is_keeper), is_enlisted)
     }
 
+    /// `pledged` is the part of `tail` that the keeper has answered for, if the rest is still to be judged.
     async fn restore(
         &self,
         anchor: &Anchor,
-        tail: Tail,
+        (tail, pledged): (Tail, Option<Tail>),
         supply: Supply,
         job: &Job,
     ) -> Result<Loaded, Refusal> {
@@ -151,11 +157,21 @@ impl Keeper {
             ..Options::default()
         };
         offload(move || {
-            let restore = |supply: &Supply| supply.restore(&*pledger, &anchor, &tail, &options);
+            let from = |supply: &Supply, log| supply.restore(&*pledger, &anchor, log, &options);
+            // A pledge that was put back may come before the evidence of every snapshot that is left.
+            let restore = |supply: &Supply| match &pledged {
+                Some(pledged) => from(supply, pledged).or_else(|_| from(supply, &tail)),
+                None => from(supply, &tail),
+            };
             let restored = restore(&supply).or_else(|why| match without_silent(supply) {
                 Some(fewer) => restore(&fewer),
                 None => Err(why),
             })?;
+            let tail = match pledged {
+                Some(pledged) => pledger.unpledged.choose(tail, pledged)?,
+                None => tail,
+            };
+            restored.verify(&tail)?;
             Ok(Loaded::restored(restored, tail, &host.own_sources()))
         })
         .await

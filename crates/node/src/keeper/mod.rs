@@ -30,6 +30,7 @@ mod silence;
 mod supervisor;
 mod tending;
 mod times;
+mod unpledged;
 mod vouching;
 mod witnessing;
 

@@ -15,12 +15,14 @@ use kedge_store::EntryId;
 use kedge_trust::{Chain, Code, Fingerprint, Seqno, Term};
 use parking_lot::Mutex;
 
+use super::unpledged::Unpledged;
 use crate::host::{Host, Pledged};
 
 /// A keeper's process, as its ledger sees it.
 pub struct Pledger {
     host: Arc<Host>,
     pledged: Pledged,
+    pub unpledged: Unpledged,
     pending: Mutex<Pending>,
 }
 
@@ -35,6 +37,13 @@ impl Pledger {
     pub fn read(host: Arc<Host>) -> Result<Self, Refusal> {
         let pledged = Pledged::read(host.setup.vault.clone(), |_| true)?;
         if pledged.identity().is_none() {
+            if host.setup.vault.has_damaged_pledge() {
+                host.alarm(
+                    "the file `pledge` beside this keeper's key was damaged, so it could not tell how much \
+                     it once held. It writes that again once it has heard the others. Check that disk"
+                        .into(),
+                );
+            }
             host.setup.vault.check_changeable().map_err(|why| {
                 let message = format!(
                     "a keeper must be able to write the file `pledge` beside its key, or it could not \
@@ -44,6 +53,7 @@ impl Pledger {
             })?;
         }
         Ok(Self {
+            unpledged: Unpledged::on(host.setup.disk.clone()),
             host,
             pledged,
             pending: Mutex::default(),
@@ -81,7 +91,8 @@ impl Pledger {
     pub fn note(&self, identity: Fingerprint, last: EntryId) -> Result<(), Refusal> {
         let mut pending = self.pending.lock();
         pending.end = Some((identity, last));
-        self.pledge(&mut pending)
+        self.pledge(&mut pending)?;
+        self.unpledged.note_held(last)
     }
 
     /// Blocks, if a disk with a log has become whole.

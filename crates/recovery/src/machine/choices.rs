@@ -6,6 +6,7 @@
 use kedge_books::Member;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::TryChoices;
+use kedge_restore::Warning;
 use kedge_store::ReplicaId;
 
 use super::choose::Choice;
@@ -15,6 +16,17 @@ use crate::seats::are_enough;
 use crate::{Ids, id_of};
 
 impl Machine {
+    /// What the replicas would do in place of a named snapshot that fails, each thing once.
+    pub(super) fn trial_warnings(&self) -> Vec<Warning> {
+        let mut all = Vec::new();
+        for warning in self.rounds.trials.answers.values().flat_map(|it| &it.0) {
+            if !all.contains(warning) {
+                all.push(warning.clone());
+            }
+        }
+        all
+    }
+
     pub(super) fn try_choices(&mut self, choice: &Choice, members: &[Member]) -> Step<()> {
         let (plan, looks) = (self.plan.clone(), self.rounds.looks.answered());
         // Without keepers, the holder's rehearsal has tried a full replay.

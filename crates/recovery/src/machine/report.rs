@@ -270,6 +270,7 @@ impl Machine {
         all.extend(choice.warnings.iter().cloned());
         if self.is_dry_run {
             all.extend(self.last_resort_warnings(choice, false));
+            all.extend(self.trial_warnings());
         }
         all
     }

@@ -34,6 +34,7 @@ const NOTES: &[&str] = &[
     "contents",
     "kedge-archive-conflict",
     "keeper",
+    "keeper-judging",
     "keeper-proofs",
     "keepers",
     "known",

@@ -174,7 +174,7 @@ impl Arguments {
 
         let used_snapshot = report.snapshot.is_some();
         ensure!(
-            used_snapshot == (from != StartingPoint::FullReplay),
+            used_snapshot == (from != StartingPoint::FullReplay) && report.rejected.is_empty(),
             "it did not start from {from}:\n{report}"
         );
         history.check(&report, cluster).await?;

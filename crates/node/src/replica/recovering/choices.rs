@@ -8,17 +8,18 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kedge_protocol::Refusal;
-use kedge_protocol::steps::TryChoices;
-use kedge_restore::{Candidate, check_unbroken};
+use kedge_protocol::steps::{Tried, TryChoices};
+use kedge_restore::{Candidate, Path as Way, Rejected, Warning, check_unbroken};
 use kedge_store::Tail;
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Code, Fingerprint};
 
+use super::prefetch::EarlyRestore;
 use super::staging::verified_log;
 use crate::replica::{Replica, serving::files};
 
 impl Replica {
-    pub(crate) async fn try_choices(self: Arc<Self>, step: TryChoices) -> Result<(), Refusal> {
+    pub(crate) async fn try_choices(self: Arc<Self>, step: TryChoices) -> Result<Tried, Refusal> {
         let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
         if let Some(named) = (step.choices.snapshot.as_ref()).filter(|_| !step.choices.full_replay)
         {
@@ -29,14 +30,11 @@ impl Replica {
             });
         }
         let Ok((_, log)) = self.clone().holders_log(&anchor, &step).await else {
-            return Ok(());
+            return Ok(Tried::default());
         };
         offload(move || {
-            Ok(check_unbroken(
-                &self.near_and(&step.sources),
-                &anchor,
-                &log,
-            )?)
+            check_unbroken(&self.near_and(&step.sources), &anchor, &log)?;
+            Ok(Tried::default())
         })
         .await
     }
@@ -46,27 +44,28 @@ impl Replica {
         anchor: &Anchor,
         named: &Path,
         step: &TryChoices,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Tried, Refusal> {
         let candidate = Candidate::at(named);
-        let read = offload(move || candidate.read().map(drop).map_err(|why| why.to_string())).await;
-        let begun = self.early_restore_for(anchor, &step.choices);
-        if let Some(early) = begun.filter(|_| read.is_ok()) {
-            return early.until_ready().await;
-        }
-        let reading = self.clone().holders_log(anchor, step);
-        let sources = (&step.sources[..], &step.sources[..]);
-        match self
-            .stage_log(anchor, reading, &step.choices, sources)
-            .await
-        {
-            Ok(early) => {
+        let read = offload(move || candidate.check_readable().map(|()| candidate.read().err()));
+        let damage = (read.await).map_err(|why| Refusal::new(why.code, why.to_string()))?;
+        let early = match self.early_restore_for(anchor, &step.choices) {
+            Some(begun) => begun,
+            None => {
+                let reading = self.clone().holders_log(anchor, step);
+                let sources = (&step.sources[..], &step.sources[..]);
+                // A machine that the ledger does not list may get no log before the fence.
+                let Ok(early) = (self.stage_log(anchor, reading, &step.choices, sources)).await
+                else {
+                    return Ok(passing_over(
+                        damage.as_ref(),
+                        "replay the whole ledger, or else try the others",
+                    ));
+                };
                 tokio::spawn(self.drop_once_outrun(early.clone()));
-                early.until_ready().await
+                early
             }
-            // A machine that the ledger does not list may get no log before the fence. Nothing then shows
-            // that it could replay the ledger in place of a snapshot that it lacks.
-            Err(_) => read.map_err(|why| Refusal::new(Code::SnapshotDamaged, why)),
-        }
+        };
+        early.tried().await
     }
 
     /// The chosen log, and whose it is.
@@ -91,6 +90,21 @@ impl Replica {
     }
 }
 
+impl EarlyRestore {
+    /// Once it is ready, what it has done in place of a named snapshot that failed.
+    pub(super) async fn tried(&self) -> Result<Tried, Refusal> {
+        self.until_ready().await?;
+        Ok(self.named_report().map_or_else(Tried::default, |report| {
+            let instead = match (&report.snapshot, report.path) {
+                (Some(next), _) => format!("start from {}", next.file),
+                (None, Way::Slices) => "build the state from slices".into(),
+                (None, _) => "replay the whole ledger".into(),
+            };
+            passing_over(report.rejected.first(), &instead)
+        }))
+    }
+}
+
 pub(super) fn unusable_snapshot(named: &Path, why: impl Display) -> Refusal {
     let message = format!(
         "the state cannot be restored from {}: {why}.\nPut a good copy at that path on each new \
@@ -98,4 +112,17 @@ pub(super) fn unusable_snapshot(named: &Path, why: impl Display) -> Refusal {
         named.display()
     );
     Refusal::new(Code::SnapshotDamaged, message)
+}
+
+fn passing_over(rejected: Option<&Rejected>, instead: &str) -> Tried {
+    Tried(Vec::from_iter(rejected.map(
+        |Rejected {
+             file,
+             code,
+             message,
+         }| {
+            let message = format!("{file} is passed over: {message}. The recovery will {instead}");
+            Warning::new(*code, message)
+        },
+    )))
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use kedge_books::{Directory, Member};
 use kedge_protocol::steps::Prefetch;
 use kedge_protocol::{Choices, Prepare, Refusal};
-use kedge_restore::{Options, Progress, Restored, Sources, restore_after};
+use kedge_restore::{Options, Progress, Report, Restored, Sources, restore_after};
 use kedge_store::{Entry, Fetch, FileSource, Head, ReplicaId, Tail};
 use kedge_tasks::offload;
 use kedge_trust::leaf::{self, Kind};
@@ -77,6 +77,12 @@ impl EarlyRestore {
             Some(restored) => restored.as_ref().map(drop).map_err(Refusal::clone),
             None => Err(Refusal::new(Code::Interrupted, message)),
         }
+    }
+
+    /// How it has reached its state, if a snapshot was named for that and it is still at hand.
+    pub(super) fn named_report(&self) -> Option<Report> {
+        self.choices.snapshot.as_ref()?;
+        Some(self.restored.lock().as_ref()?.as_ref().ok()?.report.clone())
     }
 
     async fn expire(self: Arc<Self>) {

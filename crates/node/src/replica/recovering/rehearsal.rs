@@ -73,6 +73,7 @@ impl Replica {
     ) -> Result<(Rehearsed, bool), Refusal> {
         let mut options = Options {
             full_replay: false,
+            is_last_resort: true,
             ..step.choices.clone().into_options()
         };
         let attempt = |log: &Tail, options: &Options| {

@@ -112,6 +112,7 @@ impl Replica {
             restored: Arc::new(restored.into()),
             keep_on: host.setup.disk.clone(),
         };
+        let is_kept = step.found.is_none() && anchor.keeper_urls().contains(&step.holder.url);
         let choices = step.choices;
         let goal = Goal {
             floor: self.approved_floor(&anchor.fingerprint()),
@@ -127,6 +128,7 @@ impl Replica {
                 progress: job.progress.clone(),
                 workers: self.workers(&step.sources),
                 relay,
+                is_last_resort: !is_kept,
                 ..choices.into_options()
             },
         };

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use kedge_books::Member;
-use kedge_protocol::steps::Stage;
+use kedge_protocol::steps::{Stage, Tried};
 use kedge_protocol::{Choices, Refusal};
 use kedge_restore::verify_blocks;
 use kedge_store::{FileSource, Tail};
@@ -18,7 +18,7 @@ use crate::replica::{Replica, serving::files};
 
 impl Replica {
     /// Returns once the state at the start of the keepers' log is in memory.
-    pub(crate) async fn stage(self: Arc<Self>, step: Stage) -> Result<(), Refusal> {
+    pub(crate) async fn stage(self: Arc<Self>, step: Stage) -> Result<Tried, Refusal> {
         let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
         if self.running().is_some() {
             return Err(busy());
@@ -26,7 +26,7 @@ impl Replica {
         let reading = self.keepers_log(&anchor, &step.keepers);
         let sources = (&step.keepers[..], &step.restorers[..]);
         let early = (self.stage_log(&anchor, reading, &step.choices, sources)).await?;
-        early.until_ready().await
+        early.tried().await
     }
 
     /// Begins the early restore for the log that is `reading`, with the key of its holder, or joins the

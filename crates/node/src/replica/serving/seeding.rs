@@ -29,13 +29,11 @@ impl Running {
             SnapshotFile::read(disk, name).ok()?,
             signer.key.anchor(signer.ledger, signer.epoch),
         );
-        let receipt = match file.receipt.verify(&anchor, None) {
-            Ok(_) => file.receipt,
-            Err(_) => self
-                .maintenance
-                .history()
-                .receipt(leaf::seqno(file.receipt.leaf())?, signer)
-                .ok()??,
+        let history = self.maintenance.history();
+        // The file may be forged, and mirrors would then wait for the next cut. They check all the same.
+        let receipt = match history.receipt(leaf::seqno(file.receipt.leaf())?, signer) {
+            Ok(own) => own?,
+            Err(_) => file.receipt,
         };
         let evidence = receipt.verify(&anchor, None).ok()?.evidence()?;
         let past = self.engine.seal_progress.borrow().past.clone();

@@ -67,7 +67,9 @@ pub async fn recover(
     let report = (machines.command(&format!("{words} --approved plan.json"))).await?;
     phases.note("command done");
     ensure!(
-        oldest.is_none() || !report["snapshot"].is_null(),
+        (oldest.iter()).all(|it| report["snapshot"]["file"]
+            .as_str()
+            .is_some_and(|used| used.ends_with(it))),
         "the recovery did not start from {oldest:?}: {report}"
     );
     Ok((report, watch))
