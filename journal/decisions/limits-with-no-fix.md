@@ -19,4 +19,4 @@ A second model checked each limit for its proof. These have none. They lie outsi
 | With one operator needed, whoever has that key and a minority of the replicas' can fork a ledger that has no keepers | Approvals, or keepers |
 | Whoever can read a node's disk, a backup or the archive can read the ledger | Encryption, with keys that outlast every disaster |
 
-Four others had no proof either, and went back to [the known issues](../../docs/known-issues.md): a lying mirror's balances, a move that a loss undoes, a successor that nothing shows, and a gap with no snapshot.
+Four others had no proof either, and went back to [the known issues](../../README.md#known-issues): a lying mirror's balances, a move that a loss undoes, a successor that nothing shows, and a gap with no snapshot.
