@@ -19,9 +19,9 @@ def close(service):
 
 @known_issue("the date moves on before the last block of its closing", always=False)
 def test_a_date_that_has_just_closed_is_not_said_to_be_passed_over(site):
-    service = start(site, snapshot_every=200_000, **at_noon())
+    service = start(site, banks=["bank", "other"], snapshot_every=200_000, **at_noon())
     # Their closing takes several blocks.
-    rows = [{"id": f"N{it}", "bank": "bank", "currency": f"C{it:05}"} for it in range(40_000)]
+    rows = [{"id": f"N{it}", "bank": "other", "currency": f"C{it:05}"} for it in range(40_000)]
     for done in range(0, len(rows), 4000):
         answer(service, "/v1/accounts", {"accounts": rows[done : done + 4000]})
 
@@ -33,7 +33,7 @@ def test_a_date_that_has_just_closed_is_not_said_to_be_passed_over(site):
             return node.exchange(f"/v1/days/{date}", None, {})
 
     with ThreadPoolExecutor() as pool:
-        for _ in range(4):
+        for _ in range(6):
             date = answer(service, "/v1/day")["date"]
             readers = [pool.submit(read_closing, name, date) for name in THREE]
             close(service)

@@ -8,6 +8,7 @@ import kedge as client
 from rigs.disasters import destroy
 from rigs.disks import hold_back_runs, library
 from rigs.guarded import approved, describe, pay, recover, start
+from rigs.keepers import counts
 from rigs.operators import approve
 from rigs.service import (
     KEEPERS,
@@ -73,6 +74,8 @@ def test_apply_returns_only_once_the_new_keepers_have_the_ids(site):
     if not applied.ok:
         return
 
+    # A keeper answers over HTTPS only once a replica has certified it under the new identity.
+    require(within(LONG, lambda: all(counts(service, it) for it in NEW)), "one does not answer")
     destroy(service, *KEEPERS[:3], *THREE)
     lose(archive)
     service.stop(*NEW)
