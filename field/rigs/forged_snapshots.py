@@ -31,7 +31,9 @@ class Forgery:
         intruder.add_cut(service.settings["snapshot_every"])
         self.cut = intruder.twin().tree
         intruder.add_block([TIME_PASSED], commit=self.cut.size)
-        require(intruder.deliver().holders == service.keepers, "a keeper refused his cut")
+        # A keeper that lagged as the leader died takes it once it has fetched what comes before.
+        is_held = within(LONG, lambda: intruder.twin().deliver().holders == service.keepers)
+        require(is_held and intruder.deliver().holders, "a keeper refused his cut")
         self.name = f"{self.cut.size:020}.snapshot"
         folders = [service.data(name) for name in service.keepers]
         for data in folders:
