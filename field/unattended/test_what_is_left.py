@@ -89,7 +89,9 @@ def test_a_backup_from_before_a_change_of_keepers_opens(site):
 def test_a_command_that_follows_keeps_the_way_to_earlier_backups(site, command):
     service = standing_by(site)
     service.pay(1200)
-    backup, paid, seqno = backed_up(site, service, THREE[0]), service.paid, service.seqno
+    seqno = service.seqno
+    service.pay(1)  # Only a later block shows a backup that those were committed.
+    backup, paid = backed_up(site, service, THREE[0]), service.paid
     recover_unattended(service)
     held = (service.office / "service.pem").read_bytes()
 
