@@ -72,11 +72,12 @@ def _is_right(history: History, answer: IdAnswer, found: Json) -> bool:
 
 
 def _has_ended_otherwise(history: History, decision: IdAnswer) -> bool:
-    """Whether another hold of its group ended in a way that the decision did not ask for."""
+    """Whether another hold of its group ended, and not by this decision or its like."""
     own = decision.bank, decision.id
     others = [name for name in history.groups.get(own, ()) if name != own]
     endings = [ending for name in others for ending in history.endings.get(name, [])]
-    return any((each["status"] == "settled") != (decision.verb == "confirm") for each in endings)
+    asked_for = "settled" if decision.verb == "confirm" else "released"
+    return any(each["status"] != asked_for for each in endings)
 
 
 def _was_waiting(history: History, decision: IdAnswer, hold: Json) -> bool:
