@@ -12,4 +12,4 @@ A clock cannot be judged again later, so a block that one keeper holds is as goo
 A fellow's last limit is kept after it falls silent, and runs on. So one slow keeper holds nothing back when others die, or when the keepers are cut off from each other. A dead keeper's wrong clock
 also still counts as one of the wrong ones.
 
-With two of five keepers dead, and the slow one started since, that one cannot tell itself from the only right one. The time then goes on at the ledger's pace, which stops no payment.
+With two of five keepers dead, and the slow one started since, that one cannot tell itself from the only right one. The time then goes on at the ledger's pace, and [falls behind](../bugs/two-slow-keepers-hold-the-time-back.md).
