@@ -7,7 +7,7 @@ from signal import SIGCONT, SIGSTOP
 import pytest
 
 from rigs.archives import pay_into_archive
-from rigs.failing_reads import LATE, STALE, BucketReads, DiskReads
+from rigs.failing_reads import FOR_GOOD, LATE, STALE, BucketReads, DiskReads
 from rigs.identities import NEW, bring_back
 from rigs.ids import fill, places, request, until_tidy
 from rigs.images import files, flip, go_back, take_images
@@ -298,3 +298,13 @@ def test_a_look_up_of_ids(site):
     sound, outcomes = reads.sweep(start_and_repeat, TRIALS)
     require(sound == ("the same", True), sound)
     judge(outcomes, is_allowed)
+
+
+def test_a_replica_that_cannot_read_the_service_key_says_so_and_stops(site):
+    service = site.service(names=["replica1"])
+    service.stop()
+    (key,) = service.node("replica1").glob("service-*.key")
+    DiskReads(site, service.node("replica1")).begin((FOR_GOOD, 0, f"open {key}"))
+    service.start()
+    expect(within(LONG, lambda: not service.is_running("replica1")), "a stop", "none")
+    assert f"{key} cannot be read" in service.log("replica1")

@@ -49,7 +49,7 @@ impl Folders {
             KeyFolder(self.keys.clone()),
         );
         Ok(Setup {
-            hold: vault.get(&anchor.read()?.fingerprint()).is_none(),
+            hold: vault.get(&anchor.read()?.fingerprint())?.is_none(),
             drill: DrillRole::Guest,
             disk: Arc::new(LocalDisk::owned(&self.data)),
             anchor: Arc::new(anchor),

@@ -269,6 +269,18 @@ impl Host {
         self.failure.borrow().is_some()
     }
 
+    /// The key of `identity`, if this node has it. A failed read stops the node, which would otherwise
+    /// run on with no certificate for its callers, and no word of why.
+    pub fn service_key(&self, identity: &Fingerprint) -> Option<kedge_trust::ServiceKey> {
+        let fail = |why: std::io::Error| {
+            self.fail(Refusal::new(
+                kedge_trust::Code::StorageFailed,
+                why.to_string(),
+            ))
+        };
+        self.setup.vault.get(identity).map_err(fail).ok()?
+    }
+
     /// Stops the node, because what its disk holds is no longer known.
     pub fn fail(&self, cause: Refusal) {
         let message = format!(

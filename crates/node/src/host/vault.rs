@@ -23,8 +23,8 @@ pub trait Vault: Send + Sync {
         ServiceKey::generate()
     }
 
-    /// The key of `identity`, unless it is missing or damaged.
-    fn get(&self, identity: &Fingerprint) -> Option<ServiceKey>;
+    /// The key of `identity`, unless it is missing or damaged. An unread one is an error.
+    fn get(&self, identity: &Fingerprint) -> io::Result<Option<ServiceKey>>;
 
     /// Stores a key durably.
     fn put(&self, key: &ServiceKey) -> io::Result<()>;
@@ -124,15 +124,23 @@ impl KeyFolder {
 }
 
 impl Vault for KeyFolder {
-    fn get(&self, identity: &Fingerprint) -> Option<ServiceKey> {
-        let key = ServiceKey::from_pem(fs::read(self.path(identity)).ok()?).ok()?;
-        (key.public().fingerprint() == *identity).then_some(key)
+    fn get(&self, identity: &Fingerprint) -> io::Result<Option<ServiceKey>> {
+        let path = self.path(identity);
+        let key = match fs::read(&path) {
+            Ok(pem) => ServiceKey::from_pem(pem).ok(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) => {
+                let message = format!("{} cannot be read: {error}", path.display());
+                return Err(io::Error::new(error.kind(), message));
+            }
+        };
+        Ok(key.filter(|key| key.public().fingerprint() == *identity))
     }
 
     fn put(&self, key: &ServiceKey) -> io::Result<()> {
         let _alone = KEY_FILES.lock();
         // A second copy would leave the first on the device, where nothing could overwrite it.
-        if self.get(&key.public().fingerprint()).is_some() {
+        if self.get(&key.public().fingerprint())?.is_some() {
             return File::open(&self.0)?.sync_all();
         }
         let path = self.path(&key.public().fingerprint());
@@ -283,7 +291,7 @@ mod tests {
         let left = io::read_to_string(&mut on_the_device).unwrap();
         assert!(!left.is_empty() && left.bytes().all(|byte| byte == 0));
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
-        assert_eq!(vault.get(&kept).unwrap().public(), new.public());
+        assert_eq!(vault.get(&kept).unwrap().unwrap().public(), new.public());
         let mode = fs::metadata(vault.path(&kept))
             .unwrap()
             .permissions()
@@ -330,7 +338,7 @@ mod tests {
                     vault.keep_only(&identity).unwrap();
                 }
             });
-            assert!(vault.get(&identity).is_some());
+            assert!(vault.get(&identity).unwrap().is_some());
         }
     }
 }

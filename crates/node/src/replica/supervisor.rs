@@ -108,7 +108,7 @@ impl Replica {
     }
 
     pub(super) fn set_anchor(&self, anchor: Anchor) {
-        let key = self.host.setup.vault.get(&anchor.fingerprint());
+        let key = self.host.service_key(&anchor.fingerprint());
         self.certify(key.as_ref());
         self.lasting.lock().restoring = None;
         self.lasting.lock().open_since = None;

@@ -55,7 +55,7 @@ impl Forger {
         }
         let keys = KeyFolder(cluster.replicas()[0].data.parent().unwrap().into());
         let signer = Signer {
-            key: Arc::new(keys.get(&identity).unwrap()),
+            key: Arc::new(keys.get(&identity).unwrap().unwrap()),
             ledger: log.head().ledger,
             epoch: log.head().epoch,
         };

@@ -38,7 +38,7 @@ pub fn upgraded(host: &Host, finished: &mut Finished, mut log: Tail) -> Option<T
     let (head, last) = (finished.head(), log.last_id()?);
     (last.term == Term(0) && finished.executor.committed().format() < BEYOND).then_some(())?;
     let signer = Signer {
-        key: Arc::new(host.setup.vault.get(&head.key.fingerprint())?),
+        key: Arc::new(host.service_key(&head.key.fingerprint())?),
         ledger: head.ledger,
         epoch: head.epoch,
     };

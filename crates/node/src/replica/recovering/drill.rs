@@ -143,7 +143,7 @@ impl Replica {
 
     fn has_key(&self) -> bool {
         let identity = self.anchor.load().fingerprint();
-        self.host.setup.vault.get(&identity).is_some()
+        self.host.service_key(&identity).is_some()
     }
 
     /// Only voters are given the service key.

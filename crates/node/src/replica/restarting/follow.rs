@@ -95,7 +95,7 @@ impl Replica {
                 self.await_comparison(anchor.fingerprint()).await;
             }
             if let Some(earlier) = earlier.filter(|_| !has_compared && went_on.is_none())
-                && self.host.setup.vault.get(&anchor.fingerprint()).is_none()
+                && self.host.service_key(&anchor.fingerprint()).is_none()
                 && let Some((links, followed)) = search
                     .links_since(&self.with_noted_mirrors(nodes).await, earlier)
                     .await

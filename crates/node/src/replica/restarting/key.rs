@@ -22,7 +22,7 @@ pub async fn fetch(
     job: &SupervisorJob,
 ) -> Result<ServiceKey, Refusal> {
     let vault = host.setup.vault.clone();
-    if let Some(key) = vault.get(identity) {
+    if let Some(key) = host.service_key(identity) {
         return Ok(key);
     }
     let ask = async |holder: &Member| {

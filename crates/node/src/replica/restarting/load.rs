@@ -57,7 +57,7 @@ impl<'a> Loader<'a> {
     pub async fn key(&self) -> Result<Option<ServiceKey>, Refusal> {
         let (replica, identity) = (self.replica, self.anchor.fingerprint());
         if (replica.host.durable_state.get().counts_for).contains(&identity) {
-            return Ok(replica.host.setup.vault.get(&identity));
+            return Ok(replica.host.service_key(&identity));
         }
         let key = key::fetch(&replica.host, &identity, &replica.contacts(), self.job).await;
         let Err(refusal) = key else {

@@ -154,7 +154,7 @@ impl Replica {
     }
 
     fn send_key(&self, _: KeyHolder, identity: &Fingerprint) -> Work {
-        let key = self.host.setup.vault.get(identity).map(|key| key.to_pem());
+        let key = self.host.service_key(identity).map(|key| key.to_pem());
         done(FetchKey::reply(
             key.ok_or_else(|| Refusal::catching_up("no such key is here")),
         ))

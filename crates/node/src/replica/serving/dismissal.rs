@@ -74,7 +74,7 @@ impl Replica {
         let rosters = &noted.onward(&identity, &setup.key)?.rosters;
         // It may have gone on as a spare, or been taken back in a part that was lost. Its disk could
         // then hold the last payments.
-        setup.vault.get(&identity)?;
+        self.host.service_key(&identity)?;
         let own = (noted.lineages.get(&identity)).and_then(|it| it.rosters.last());
         let is_kept = |own: &Signed<Roster>| rosters.iter().any(|it| it.statement == own.statement);
         last_roster_without(&anchor, rosters, &setup.key).filter(|_| own.is_none_or(is_kept))?;
@@ -90,7 +90,7 @@ impl Replica {
             files.is_ok_and(|it| it.unwrap_or_default().is_empty())
         };
         // This is judged before any wait: a peer that lags may yet give it the ledger's beginning.
-        if has_counted() || setup.vault.get(&identity).is_none() || !is_empty() {
+        if has_counted() || self.host.service_key(&identity).is_none() || !is_empty() {
             return;
         }
         loop {

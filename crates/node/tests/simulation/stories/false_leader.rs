@@ -79,7 +79,7 @@ impl Intruder {
             }
         }
         let (anchor, disk) = (world.anchor(), world.keepers[keeper].disk.backup());
-        let key = world.machines[0].vault.get(&anchor.fingerprint());
+        let key = world.machines[0].vault.get(&anchor.fingerprint()).unwrap();
         let log = Tail::read(&disk, &anchor.fingerprint()).unwrap().unwrap();
         let sources = Sources {
             sources: vec![Arc::new(disk)],

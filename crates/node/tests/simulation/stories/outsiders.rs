@@ -135,6 +135,7 @@ fn a_replaced_replica_that_poses_as_the_leader_gets_no_right_and_no_key() {
         let retired = world.machines[REPLACED]
             .vault
             .get(&world.anchor().fingerprint())
+            .unwrap()
             .unwrap();
         let kept = world.machines[..REPLACED]
             .iter()
@@ -179,7 +180,7 @@ fn a_new_leader_never_takes_back_a_replica_that_its_directory_has_yet_to_drop() 
         let kept = kept.map(|one| one.member.clone()).collect();
         world.recover(|plan| plan.replicas = Some(kept)).unwrap();
         let breaches = Breaches::default();
-        world.take_over_the_replaced_machine(&retired.unwrap(), &breaches);
+        world.take_over_the_replaced_machine(&retired.unwrap().unwrap(), &breaches);
         for _ in 0..3 {
             (0..REPLACED).for_each(|place| world.machines[place].kill());
             world.start(0..REPLACED);

@@ -136,7 +136,10 @@ fn remove(seed: u64) -> (bool, bool) {
     let leader = world.by_rank()[0];
     let (vault, identity) = (&world.machines[removed].vault, world.anchor().fingerprint());
     let key = kedge_node::host::Vault::get(&**vault, &identity);
-    (world.status(leader).voters.contains(&name), key.is_some())
+    (
+        world.status(leader).voters.contains(&name),
+        key.unwrap().is_some(),
+    )
 }
 
 #[test]

@@ -120,7 +120,7 @@ fn a_spare_is_warm_without_the_key_and_gets_it_only_as_a_replica() {
                 && status.history_complete
                 && status.snapshot_seqno > Some(before)
         });
-        assert!(world.machines[7].vault.get(&identity).is_none());
+        assert!(world.machines[7].vault.get(&identity).unwrap().is_none());
         assert!(!world.answers_a_read(7));
         let leader = world.by_rank()[0];
         let (network, leader) = (
@@ -147,7 +147,7 @@ fn a_spare_is_warm_without_the_key_and_gets_it_only_as_a_replica() {
         world.expect("it votes", |world| {
             world.status(0).voters.contains(&spare.name)
         });
-        assert!(world.machines[7].vault.get(&identity).is_some());
+        assert!(world.machines[7].vault.get(&identity).unwrap().is_some());
         world.finish();
     });
 }

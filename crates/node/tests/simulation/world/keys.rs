@@ -68,8 +68,9 @@ impl Vault for MemoryVault {
         ServiceKey::from_seed(self.random.lock().random())
     }
 
-    fn get(&self, identity: &Fingerprint) -> Option<ServiceKey> {
-        ServiceKey::from_pem(self.keys.lock().get(identity)?).ok()
+    fn get(&self, identity: &Fingerprint) -> io::Result<Option<ServiceKey>> {
+        let keys = self.keys.lock();
+        Ok((keys.get(identity)).and_then(|pem| ServiceKey::from_pem(pem).ok()))
     }
 
     fn put(&self, key: &ServiceKey) -> io::Result<()> {

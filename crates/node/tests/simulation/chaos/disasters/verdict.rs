@@ -174,7 +174,7 @@ impl Disasters {
             );
         }
         let identity = self.world.anchor().fingerprint();
-        let has_key = |one: &&Machine| one.vault.get(&identity).is_some();
+        let has_key = |one: &&Machine| one.vault.get(&identity).unwrap().is_some();
         let holders = names(
             self.world
                 .machines

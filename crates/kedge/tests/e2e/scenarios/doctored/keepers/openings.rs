@@ -90,6 +90,7 @@ impl Intruder {
         folder
             .get(&successor.opening.head.key.fingerprint())
             .unwrap()
+            .unwrap()
     }
 
     fn with_certificate(&self, sound: &KeptSuccessor, certificate: String) -> KeptSuccessor {
