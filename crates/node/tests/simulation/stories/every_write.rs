@@ -119,7 +119,7 @@ fn a_recovery_that_dies_at_each_step_in_turn_is_finished_by_the_next() {
 /// From the last payments of a segment, through sealing it, to its snapshot and the thinning after.
 #[test]
 fn snapshotting_survives_a_power_loss_at_every_write_of_all_replicas() {
-    for_every_write(80, |writes| {
+    for_every_write(180, |writes| {
         let mut world = World::new(
             WORLD,
             Shape {
