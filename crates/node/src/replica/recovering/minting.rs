@@ -26,6 +26,9 @@ use crate::opening::{
 };
 use crate::replica::operators::NewOperators;
 
+/// An opening has evidence for so many of its parent's newest cuts. The others get no snapshot.
+const MOST_CUTS_RECORDED: usize = 256;
+
 /// The changes that make the directory name exactly these replicas and `operators`, around the
 /// operator's own.
 fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Change> {
@@ -234,6 +237,10 @@ pub fn mint(
     let end = finished.report.seqno;
     (epoch_plan.evidence)
         .retain(|it| operators.is_some() || may_record_cut(&directory, it.seqno, end));
+    // An intruder can leave any number of cuts, and keepers take only so much evidence in one segment.
+    epoch_plan.evidence.sort_by_key(|it| it.seqno);
+    let older = epoch_plan.evidence.len().saturating_sub(MOST_CUTS_RECORDED);
+    epoch_plan.evidence.drain(..older);
     let opening = finished.succeed_by(&signer, epoch_plan)?;
     host.setup.vault.put(&signer.key)?;
     let successor = (signer.key).anchor_in(Some(scope(finished, &opening)), names.all(), epoch);
