@@ -118,6 +118,14 @@ def respelt(message, draw):
     return message
 
 
+def for_a_repeat(first, again):
+    """With no UETR, a `DbtrAgt` that shares only its account may be another agent."""
+    by_lei = {
+        bool(re.search(r"DbtrAgt>\s*<\S*FinInstnId>\s*<(p:)?LEI>", it)) for it in (first, again)
+    }
+    return ["ACSC"] if "UETR>" in first or len(by_lei) == 1 else NO_STATUS
+
+
 @pytest.mark.parametrize("has_uetr", [True, False], ids=["UETR", "TxId"])
 def test_a_transfer_is_known_by_what_it_means(service, payer, has_uetr):
     draw = random.Random(has_uetr)
@@ -127,7 +135,7 @@ def test_a_transfer_is_known_by_what_it_means(service, payer, has_uetr):
         first = respelt(message, draw) if id % 2 else message
         assert payer.send(first) == ["ACSC"], first
         for again in spelling(message), respelt(message, draw), respelt(message, draw):
-            assert payer.send(again) == ["ACSC"], (first, again)
+            assert payer.send(again) == for_a_repeat(first, again), (first, again)
         for value in draw.sample(VALUES, 3):
             # With no UETR, another transfer by another name of its agent is simply a new one.
             if has_uetr or id % 2 == 0:
@@ -217,7 +225,8 @@ def test_what_an_earlier_gateway_paid_or_rejected_is_not_paid_again(site, servic
     assert new.send(respelling) == ["ACSC"]
     for spelling in str, *SPELLINGS:
         said = [new.send(spelling(it))[0] for it in (*paid, unlisted, duplicate)]
-        assert said == ["ACSC", "ACSC", "RJCT DS02", "RJCT AM05"], spelling(paid[0])
+        (by_tx_id,) = for_a_repeat(paid[1], spelling(paid[1]))
+        assert said == ["ACSC", by_tx_id, "RJCT DS02", "RJCT AM05"], spelling(paid[0])
     assert funds(service) == (-20_000, 0)
 
 

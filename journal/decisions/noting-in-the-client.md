@@ -15,6 +15,6 @@ Calls that fail together share one sync. Each caller notes after the shared requ
 
 A stand-in has another deadline than its payment, so the service answers a resend with `id_conflict`. The clients look the id up and give the stand-in's rejection. The gateway says DS02, as it did when it cancelled such ids.
 
-**Cost.** A sync for each batch of failures, now also in reads. A reader of a bank's whole history notes all its failures. A client reads the files once, at its first payment. A rejected transfer takes about four times the room that its cancellation took. A client that cannot write its folder cannot read its bank's failures. Lines gain `time` or `seqno`, which 0.6.0 ignores. None of this has been timed.
+**Cost.** A sync for each batch of failures, now also in reads. A reader of a bank's whole history notes all its failures. A client reads the files once, at its first payment. A rejected transfer takes about four times the room that its cancellation took. A client that cannot write its folder [reads with no notes](../bugs/read-only-folder-could-not-read.md). Lines gain `time` or `seqno`, which 0.6.0 ignores. None of this has been timed.
 
 **Not covered.** A payment with no id has nothing to use up. A JSON or Python payment that is refused with `id_conflict` gets no bar, as a row or a transfer does. A receipt notes nothing.

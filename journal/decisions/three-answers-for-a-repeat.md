@@ -17,4 +17,4 @@ These were weighed on paper. So nothing stored changes, and `Meaning::likeness` 
 
 A duplicate's third bar is a hash of its meaning. The two older ones are still read and written, for gateways of 0.6.0. An optional element that is added changes that hash, so it makes a new message.
 
-With no UETR, the id holds one name of the agent. The gateway seeks the others: those in the message, and those of the same account in the file of agents if there are at most eight. Agents may share an account, so under a name from the file only a like transfer counts.
+With no UETR, the id holds one name of the agent. The gateway seeks the others: those in the message, and those of the same account in the file of agents if there are at most eight. Agents may share an account, so under a name from the file only a like transfer counts, and it is [never Same](../bugs/another-agents-transfer-was-told-settled.md).

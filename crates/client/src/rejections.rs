@@ -4,7 +4,8 @@
 //! loses the rejection. The first message is delivered again, and this time it settles.
 //!
 //! Invariants, which the Python client keeps in the same files:
-//! - No call gives a rejection, a cancellation, a release or an expiry before that is on disk.
+//! - No call gives a rejection, a cancellation, a release or an expiry before that is on disk. Only a
+//!   read from a folder that cannot be written does, and no payment is sent from there.
 //! - No call sends a noted id, or confirms a noted hold, before it has put back what a loss took.
 
 mod file;
@@ -14,10 +15,12 @@ mod releases;
 mod restoring;
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use kedge_books::{Attachment, Detail, Payment, PaymentId, Reason, Transaction};
 use kedge_trust::{Code, Seqno, Time};
+use kedge_wire::files::check_writable;
 use kedge_wire::{PaymentResult, PaymentStatus, PaymentsRequest};
 use serde::Deserialize;
 use serde_json::Value;
@@ -65,7 +68,20 @@ fn is_first_of(found: &Transaction, request: &PaymentsRequest<'_>, position: usi
     let place = (recorded.group).map(|it| (it.size.into(), it.position.into()));
     let not_after = None;
     place == request.atomic.then_some((request.payments.len(), position))
+        && first.not_after.is_some()
         && *sent == Payment { not_after, ..first }
+}
+
+/// Whether a group has come again whole. `firsts` are those of its members that [`is_first_of`] has
+/// found, with their positions. A member is a repeat only in the company that it had.
+fn is_one_group(firsts: &[(usize, Transaction)], results: &[PaymentResult]) -> bool {
+    let start = |(at, it): &(usize, Transaction)| {
+        let held_at = it.payment().and_then(|it| it.held_at);
+        held_at.unwrap_or(it.seqno).0.wrapping_sub(*at as u64)
+    };
+    let is_found = |at| firsts.iter().any(|it| it.0 == at);
+    firsts.iter().all(|it| start(it) == start(&firsts[0]))
+        && (results.iter().enumerate()).all(|(at, it)| it.repeated || is_found(at))
 }
 
 /// Whether it has moved no money, and never will.
@@ -110,9 +126,13 @@ impl Client {
             return Ok(());
         }
         let found = self.clone().trusting_no_mirror().payments(&ids).await?;
-        for (at, found) in positions.into_iter().zip(found) {
-            let own = found.filter(|it| is_first_of(it, request, at));
-            if let Some(first) = own.as_ref().and_then(PaymentResult::of) {
+        let found = (positions.into_iter().zip(found)).filter_map(|(at, it)| Some((at, it?)));
+        let mut firsts = Vec::from_iter(found.filter(|(at, it)| is_first_of(it, request, *at)));
+        if request.atomic && !is_one_group(&firsts, results) {
+            firsts.retain(|(_, it)| StandIn::is(it));
+        }
+        for (at, first) in firsts {
+            if let Some(first) = PaymentResult::of(&first) {
                 let repeated = true;
                 results[at] = PaymentResult { repeated, ..first };
             }
@@ -137,11 +157,36 @@ impl Client {
 
     /// Notes the answer to a cancellation. A payment that came first is in `reply` whole.
     pub(crate) async fn note_cancelled(&self, reply: &[u8]) -> Result<(), Error> {
-        self.note_in_reply(reply).await.map_err(after_sending)
+        self.note_failures_in(reply).await.map_err(after_sending)
     }
 
     /// Notes what is about to be shown of this bank's payments, and of the holds that it may decide.
     pub(crate) async fn note_shown<'a>(
+        &self,
+        shown: impl IntoIterator<Item = &'a Transaction>,
+    ) -> Result<(), Error> {
+        self.unless_read_only(self.note_failures(shown).await)
+    }
+
+    /// [`Self::note_shown`] for a reply that is passed on as it came.
+    pub(crate) async fn note_in_reply(&self, reply: &[u8]) -> Result<(), Error> {
+        self.unless_read_only(self.note_failures_in(reply).await)
+    }
+
+    /// A folder that cannot be written sends no payment, so its reads need no notes.
+    fn unless_read_only(&self, noted: Result<(), Error>) -> Result<(), Error> {
+        use ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
+        let is_read_only = || {
+            check_writable(&self.notes_path())
+                .is_err_and(|it| matches!(it.kind(), PermissionDenied | ReadOnlyFilesystem))
+        };
+        match noted {
+            Err(Error::Unavailable { .. }) if is_read_only() => Ok(()),
+            noted => noted,
+        }
+    }
+
+    async fn note_failures<'a>(
         &self,
         shown: impl IntoIterator<Item = &'a Transaction>,
     ) -> Result<(), Error> {
@@ -180,8 +225,7 @@ impl Client {
         self.note(groups.collect(), notes, releases).await
     }
 
-    /// [`Self::note_shown`] for a reply that is passed on as it came.
-    pub(crate) async fn note_in_reply(&self, reply: &[u8]) -> Result<(), Error> {
+    async fn note_failures_in(&self, reply: &[u8]) -> Result<(), Error> {
         const FAILURES: [&str; 4] = ["rejected", "cancelled", "released", "expired"];
         let says = |text: &str| FAILURES.iter().any(|it| text.contains(it));
         if !str::from_utf8(reply).is_ok_and(says) {
@@ -193,7 +237,7 @@ impl Client {
         let failures = (all.iter())
             .filter(|it| it["status"].as_str().is_some_and(says))
             .map(Transaction::deserialize);
-        self.note_shown(&failures.collect::<Result<Vec<_>, _>>()?)
+        self.note_failures(&failures.collect::<Result<Vec<_>, _>>()?)
             .await
     }
 

@@ -87,7 +87,15 @@ impl Gateway {
         let Some(id) = key.map(|key| id_of(&item.names, key)) else {
             return Err(payment.expect_err("a sound one has its ids").into());
         };
-        if let Some((id, earlier)) = self.under_another_name(item, id).await? {
+        if let Some(mut found) = self.under_another_name(item, id).await? {
+            // It is about to be told RJCT, so it must never settle under this name either.
+            if PaymentResult::of(&found.1).is_some_and(has_failed) {
+                let own = self.use_up(id).await?;
+                if own.payment().is_some() {
+                    found = (id, own);
+                }
+            }
+            let (id, earlier) = found;
             let used = reasons::fault(Reason::IdConflict);
             return self
                 .beside(item, id, &earlier, payment.err().unwrap_or(used))
@@ -138,7 +146,7 @@ impl Gateway {
         let payment = self.agents.payment(&item.names, transfer, open_day);
         let returned = payment.as_ref().ok().and_then(|it| it.returns.as_deref());
         if let Some((said, name)) = transfer.original.as_ref().zip(returned)
-            && let Some(found) = self.client.payment_of(&name.bank, name.id).await?
+            && let Some(found) = self.payment_of(&name.bank, name.id).await?
             && let Some(element) = as_named(&found).and_then(|it| said.contradiction(&it))
         {
             return Ok(Err(Fault::new("AM09", of_another(element).text)));
@@ -206,7 +214,7 @@ impl Gateway {
             let id = result
                 .id
                 .filter(|_| result.status == PaymentStatus::Released)?;
-            let hold = self.client.payment_of(payer.await.ok()?, id);
+            let hold = self.payment_of(payer.await.ok()?, id);
             self.objection(&hold.await.ok()??).await.ok()?
         };
         (result, objection.await)
@@ -251,7 +259,7 @@ impl Gateway {
             confirm: verdict.accepts,
             was_settled: false,
         };
-        let found = self.client.payment_of(payer, decision.id).await?;
+        let found = self.payment_of(payer, decision.id).await?;
         let hold = found.as_ref().and_then(as_named);
         let hold = hold.ok_or_else(|| reasons::fault(Reason::UnknownHold))?;
         if let Some(element) = verdict.about.contradiction(names, &hold) {

@@ -42,10 +42,19 @@ impl Bars {
     }
 
     /// Those that keep `item` out if it is not `first`, the payment that has its UETR.
+    ///
+    /// They are for a caller that refuses what is unclear too. Then only its spelling is barred, since
+    /// `first` may mean the same.
     pub fn if_other(item: &Item<Transfer>, first: &RecordedPayment) -> Vec<PaymentId> {
         match Agents::default().likeness(item, first, None) {
             Likeness::Other => Self::against(item, first).into(),
-            _ => Vec::new(),
+            Likeness::Unclear(_) => {
+                let firsts = attached(first).map(|it| Self::of(&it).all());
+                let own = Self::of(item);
+                let spares_first = |bar: &PaymentId| firsts.is_none_or(|it| !it.contains(bar));
+                Vec::from_iter([own.anywhere, own.between].into_iter().find(spares_first))
+            }
+            Likeness::Same => Vec::new(),
         }
     }
 

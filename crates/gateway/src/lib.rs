@@ -27,9 +27,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
 use kedge_client::wire::PaymentResult;
-use kedge_client::{Client, Error, Payment};
+use kedge_client::{Client, Error, Payment, PaymentId, Transaction};
 use kedge_iso20022::status::Header;
 use kedge_trust::Time;
+use tokio::sync::Semaphore;
 
 pub use agents::{Agents, Route};
 pub use bars::Bars;
@@ -37,11 +38,15 @@ pub use listen::{Tls, is_from_a_web_page, serve};
 pub use parts::known_as;
 pub use terms::{is_dated_ahead, open_day};
 
+/// Look-ups of other banks' payments at once. The service takes each in a request of its own.
+const LOOKUPS: usize = 64;
+
 pub struct Gateway {
     client: Client,
     agents: Agents,
     takes_messages: bool,
     has_seen_format_5: AtomicBool,
+    lookups: Semaphore,
 }
 
 impl Gateway {
@@ -51,6 +56,7 @@ impl Gateway {
             client: client.trusting_no_mirror(),
             takes_messages: agents.is_some(),
             has_seen_format_5: false.into(),
+            lookups: Semaphore::new(LOOKUPS),
             agents: agents.unwrap_or_default(),
         }
     }
@@ -58,6 +64,12 @@ impl Gateway {
     /// The client shares one request among the payments that come close together.
     async fn pay_one(&self, payment: Payment) -> Result<PaymentResult, Error> {
         Ok(self.client.pay_by_id(&mut [payment]).await?[0])
+    }
+
+    /// For each of a message's transactions, of which there may be thousands.
+    async fn payment_of(&self, bank: &str, id: PaymentId) -> Result<Option<Transaction>, Error> {
+        let _turn = self.lookups.acquire().await;
+        self.client.payment_of(bank, id).await
     }
 
     /// Whether the ledger takes payments of the amount 0. They begin with format 5, as days do.

@@ -33,7 +33,15 @@ impl Agents {
             |own: &Agent, first: &Agent| account(own).is_some() && account(own) == account(first);
         let whole =
             (whole == Some(paid.amount)).then(|| item.meaning.in_the_message_of(&first.meaning));
-        (whole.as_ref().unwrap_or(&item.meaning)).likeness(&first.meaning, are_one)
+        let likeness = (whole.as_ref().unwrap_or(&item.meaning)).likeness(&first.meaning, are_one);
+        // Two agents may share an account, and each has its own TxIds.
+        if likeness == Likeness::Same
+            && let Some((own, first)) = item.meaning.known_by().zip(first.meaning.known_by())
+            && !(own.exact_names.iter()).any(|it| first.exact_names.contains(it))
+        {
+            return Likeness::Unclear("its agent's name".into());
+        }
+        likeness
     }
 
     /// A bank may have made the same payment as JSON.
@@ -68,7 +76,7 @@ impl Gateway {
         }
         let mut whole = None;
         if let Some(name) = (paid.returns.as_ref()).filter(|_| item.names.is_nameless_return()) {
-            let original = self.client.payment_of(&name.bank, name.id).await?;
+            let original = self.payment_of(&name.bank, name.id).await?;
             whole = original.and_then(|it| Some(it.payment()?.amount));
         }
         Ok(self.agents.likeness(item, paid, whole))

@@ -4,7 +4,8 @@ A transfer is rejected, and the bank refunds its customer or pays under another 
 the rejection. The first message is delivered again, and this time it settles.
 
 Invariants, which the Rust client keeps in the same files:
-- No call gives a rejection, a cancellation, a release or an expiry before that is on disk.
+- No call gives a rejection, a cancellation, a release or an expiry before that is on disk. Only a
+  read from a folder that cannot be written does, and no payment is sent from there.
 - No call sends a noted id, or confirms a noted hold, before it has put back what a loss took.
 """
 
@@ -82,8 +83,13 @@ class Rejections:
         if not any(word in response.body for word in WORDS):
             return response
         if not is_write:
-            with _applied(path.endswith("/cancel")):
-                self._note_shown(client, response.json())
+            with _applied(is_cancel := path.endswith("/cancel")):
+                try:
+                    self._note_shown(client, response.json())
+                except Unavailable:
+                    # A folder that cannot be written sends no payment, so its reads need no notes.
+                    if is_cancel or not self._notebook.is_read_only():
+                        raise
             return response
         with _applied(True):
             request, answer = json.loads(data or b""), response.json()
@@ -129,8 +135,11 @@ def _answer_repeats(client: ById, request: Json, results: list[Json]) -> bool:
     """Gives its first result to each payment that has met only itself under its id."""
     conflicts = [at for at, it in enumerate(results) if it.get("reason") == "id_conflict"]
     found = client.payments([results[at]["id"] for at in conflicts])
-    for at, first in zip(conflicts, found, strict=True):
-        if first and lines.is_first_of(first, request, at):
+    pairs = zip(conflicts, found, strict=True)
+    firsts = {at: it for at, it in pairs if it and lines.is_first_of(it, request, at)}
+    is_regrouped = request.get("atomic") and not lines.is_one_group(firsts, results)
+    for at, first in firsts.items():
+        if not is_regrouped or first["not_after"] == lines.LONG_AGO:
             results[at] = {name: first[name] for name in RESULT if name in first}
             results[at]["repeated"] = True
     return bool(conflicts)

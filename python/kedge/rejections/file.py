@@ -1,9 +1,11 @@
 """The files of a folder's rejections, which the Rust client and the commands share."""
 
+import errno
 import json
 import os
 import re
 import sys
+import tempfile
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -20,6 +22,9 @@ if sys.platform != "win32":
 
 LONGEST_FILE = 16 << 20
 KEPT_FOR = 7 * 86400
+GUARD = ".rejections.lock"
+"""The name of the file whose lock `_appending` takes. It is never replaced."""
+GUARD_TIMEOUT, GUARD_POLL = 5.0, 0.001
 NOTED_ID = re.compile(rb'\{"(?:id"|payer":"(?:[^"\\]|\\.)*","hold"):"([^"\\]*)"')
 """No string can hold these bytes, so most lines need not be parsed."""
 
@@ -106,6 +111,13 @@ class Notebook:
             self.about([])
         return not any(index.places for index in self._indexes)
 
+    def is_read_only(self) -> bool:
+        try:
+            tempfile.TemporaryFile(dir=self.path.parent).close()
+        except OSError as error:
+            return error.errno in (errno.EACCES, errno.EPERM, errno.EROFS)
+        return False
+
     def among(self, ids: Iterable[str]) -> list[str]:
         older, newer = (index.places for index in self._indexes)
         return [id for id in ids if hash(id) in newer or hash(id) in older]
@@ -137,11 +149,13 @@ class Notebook:
             self._write("".join("\n" + json.dumps(it, separators=(",", ":")) for it in news))
 
     def _write(self, text: str) -> None:
-        with os.fdopen(open_own(self.path, os.O_APPEND), "wb", buffering=0) as file:
-            if file.write(text.encode()) != len(text):
-                raise OSError("the disk took only a part")
-            if os.fstat(file.fileno()).st_size > LONGEST_FILE:
-                self._begin_another(file.fileno())
+        with ExitStack() as held:
+            with _appending(self.path) as handle:
+                file = held.enter_context(os.fdopen(handle, "wb", buffering=0))
+                if file.write(text.encode()) != len(text):
+                    raise OSError("the disk took only a part")
+                if os.fstat(handle).st_size > LONGEST_FILE:
+                    self._begin_another(handle)
             os.fsync(file.fileno())
         if sys.platform != "win32":
             # Whoever has made the file may have been paused before syncing its name.
@@ -171,6 +185,46 @@ class Notebook:
                 with suppress(FileNotFoundError):
                     files[which] = held.enter_context(path.open("rb"))
             yield files
+
+
+@contextmanager
+def _appending(path: Path) -> Iterator[int]:
+    """Opens the file, which the caller closes, and keeps it at `path` meanwhile.
+
+    Another user's file is replaced by a copy, which would lack what was appended meanwhile. So
+    those who append share a lock, and one who copies has it alone.
+    """
+    if sys.platform == "win32":
+        yield open_own(path, os.O_APPEND)
+        return
+    with ExitStack() as held:
+        name = path.with_name(GUARD)
+        try:
+            guard = os.open(name, os.O_RDWR | os.O_CREAT, 0o666)
+        except PermissionError:
+            if not name.exists():
+                raise
+            guard = os.open(name, os.O_RDONLY)
+        held.callback(os.close, guard)
+        # A child that another thread has forked meanwhile would otherwise keep the lock.
+        held.callback(fcntl.flock, guard, fcntl.LOCK_UN)
+        _lock(guard, fcntl.LOCK_SH)
+        try:
+            handle = os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND, 0o666)
+        except PermissionError:
+            fcntl.flock(guard, fcntl.LOCK_UN)
+            _lock(guard, fcntl.LOCK_EX)
+            handle = open_own(path, os.O_APPEND)
+        yield handle
+
+
+def _lock(guard: int, kind: int) -> None:
+    deadline = time.monotonic() + GUARD_TIMEOUT
+    while time.monotonic() < deadline:
+        with suppress(BlockingIOError):
+            return fcntl.flock(guard, kind | fcntl.LOCK_NB)
+        time.sleep(GUARD_POLL)
+    return fcntl.flock(guard, kind | fcntl.LOCK_NB)
 
 
 def _stamp(path: Path) -> Stamp:

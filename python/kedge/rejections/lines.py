@@ -38,9 +38,18 @@ def is_first_of(found: Json, request: Json, position: int) -> bool:
     place = {"size": len(request["payments"]), "position": position}
     return (
         not sent.get("not_after")
+        and bool(found.get("not_after"))
         and found.get("group") == (place if request.get("atomic") else None)
         and all(_given(found.get(it)) == _given(sent.get(it)) for it in PARTS)
     )
+
+
+def is_one_group(firsts: dict[int, Json], results: list[Json]) -> bool:
+    """Whether a group has come again whole. `firsts` are those of its members that `is_first_of`
+    has found, by position. A member is a repeat only in the company that it had."""
+    starts = {(it.get("held_at") or it["seqno"]) - at for at, it in firsts.items()}
+    is_whole = all(it.get("repeated") or at in firsts for at, it in enumerate(results))
+    return is_whole and len(starts) <= 1
 
 
 def _given(part: object) -> object:

@@ -1,11 +1,11 @@
 //! The file of a folder's rejections, which is only appended to.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kedge_books::{Payment, PaymentId};
 use kedge_trust::{Seqno, Time};
@@ -19,6 +19,10 @@ use crate::trust::{LOCK_TIMEOUT, open_own};
 const LONGEST_FILE: u64 = 16 << 20;
 /// How long a note is kept at least, however many follow it.
 const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
+/// The name of the file whose lock [`open_to_append`] takes. It is never replaced.
+const GUARD: &str = ".rejections.lock";
+const GUARD_TIMEOUT: Duration = Duration::from_secs(5);
+const GUARD_POLL: Duration = Duration::from_millis(1);
 
 /// Each begins with its bank, since several may share a folder.
 #[derive(Clone, Serialize, Deserialize)]
@@ -219,6 +223,35 @@ fn may_go(older: &Path) -> bool {
     }
 }
 
+/// Gives the file, and a lock that keeps it at `path` until that is dropped.
+///
+/// Another user's file is replaced by a copy, which would lack what was appended meanwhile. So those who
+/// append share the lock, and one who copies has it alone.
+fn open_to_append(path: &Path) -> io::Result<(File, File)> {
+    let name = path.with_file_name(GUARD);
+    let mut options = OpenOptions::new();
+    options.append(true).create(true);
+    let guard = options
+        .open(&name)
+        .or_else(|it| File::open(&name).or(Err(it)))?;
+    let began = Instant::now();
+    while let Err(error) = guard.try_lock_shared() {
+        if !matches!(error, TryLockError::WouldBlock) || began.elapsed() > GUARD_TIMEOUT {
+            return Err(error.into());
+        }
+        std::thread::sleep(GUARD_POLL);
+    }
+    let file = match options.open(path) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            guard.unlock()?;
+            lock_within(&guard, GUARD_TIMEOUT)?;
+            open_own(path, &mut options)
+        }
+        opened => opened,
+    };
+    Ok((file?, guard))
+}
+
 pub(super) fn append(path: &Path, lines: &[Line]) -> io::Result<()> {
     let mut bytes = Vec::new();
     for line in lines {
@@ -226,7 +259,7 @@ pub(super) fn append(path: &Path, lines: &[Line]) -> io::Result<()> {
         bytes.push(b'\n');
         serde_json::to_writer(&mut bytes, line)?;
     }
-    let mut file = open_own(path, OpenOptions::new().append(true))?;
+    let (mut file, guard) = open_to_append(path)?;
     // A writer that was paused with the lock stops no other. Only the change of files must wait.
     let is_locked = lock_within(&file, LOCK_TIMEOUT).is_ok();
     file.write_all(&bytes)?;
@@ -237,6 +270,7 @@ pub(super) fn append(path: &Path, lines: &[Line]) -> io::Result<()> {
     if is_locked {
         file.unlock()?;
     }
+    guard.unlock()?;
     file.sync_data()?;
     // Whoever has made the file may have been paused before syncing its name.
     File::open(path.with_file_name("."))?.sync_all()
