@@ -20,8 +20,9 @@ Leads that nobody followed: a hold that was told RJCT read PDNG again after a lo
 | --- | --- | --- |
 | the clients and the gateway | Groups, shared folders, other spellings, bursts of reports, and notes that Rust, Python and 0.6.0 share. | Eight, of which seven were wholly or partly new with the fixes. |
 | the time, the archive and the operator's folder | Random steps of clocks with kills, expiry under four set-ups, recoveries two hours ahead and behind, and four rolling upgrades. | One, new with the fixes. |
+| the keepers' guard | 56 tests of recoveries beside nodes of 0.6.0, blind keepers at a fence, 1,039 honest resends, and 84 rounds of killed keepers under load. It only read the fix for forged snapshots. | Two, both new with the fixes. |
 
-Not run: a lying replica against real clients, a call in flight while a loss is accepted, and the clients' reaction to a real `partly_applied`.
+Not run: forged snapshots after epoch 0, a lying replica against real clients, a call in flight while a loss is accepted, and the clients' reaction to a real `partly_applied`.
 
 ## Tests that those testers found less strict than before
 
