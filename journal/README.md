@@ -35,6 +35,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 ## Decisions
 
 - [What keepers must check to survive a break-in](decisions/a-break-in.md)
+- [A failed look-up of ids is no verdict](decisions/a-failed-look-up-is-no-verdict.md)
 - [A mirror's ledger](decisions/a-mirrors-ledger.md)
 - [Finding a node that has moved](decisions/addresses.md)
 - [Each bank keeps its share](decisions/admission.md)
@@ -45,6 +46,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [The business day](decisions/business-day.md)
 - [Keepers change by a recovery](decisions/changing-keepers.md)
 - [Cheaper ids, new and old](decisions/cheaper-ids.md)
+- [Choosing among the versions of a file in a locked bucket](decisions/choosing-among-versions.md)
 - [A cold restore's memory and processor time](decisions/cold-restores.md)
 - [The console is the status, rendered on the server](decisions/console.md)
 - [Design review](decisions/design-review.md)
@@ -52,6 +54,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A pass for a drill's machines](decisions/drill-pass.md)
 - [Drills as guests](decisions/drills-as-guests.md)
 - [The gateway honours or refuses each element that decides a payment](decisions/elements-that-move-money.md)
+- [What a keeper's start does with entries beyond its pledge](decisions/entries-beyond-the-pledge.md)
 - [Consecutive statements left settled payments out](decisions/final-times.md)
 - [An epoch's first snapshot is written beside the sealer](decisions/first-snapshot-apart.md)
 - [How callers follow the keepers](decisions/following-the-keepers.md)
@@ -68,10 +71,12 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [After an accepted loss, only its decider says how a hold had ended](decisions/holds-after-a-loss.md)
 - [Holds: open ones are state, and endings are found like ids](decisions/holds.md)
 - [A gateway with no state](decisions/iso20022-gateway.md)
+- [Keepers hear each other's clocks before they take a block](decisions/keepers-agree-on-leaps.md)
 - [Keepers judge before they answer](decisions/keepers-judge.md)
 - [A keeper's host makes its own key](decisions/keepers-make-their-own-keys.md)
 - [The keepers' rules, and their model](decisions/keepers-model.md)
 - [Keepers that only append](decisions/keepers-only-append.md)
+- [Keepers make an opening again, and compare](decisions/keepers-remake-an-opening.md)
 - [A recovery knows its kind before it begins](decisions/kinds-of-recovery.md)
 - [Two files, or two desks, taken for one](decisions/labelled-runs.md)
 - [The last resort opens with new keepers](decisions/last-resort.md)
@@ -87,6 +92,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Mirrors as a source of a recovery, and after one](decisions/mirrors-in-a-recovery.md)
 - [Modelling restarts and recovery](decisions/model.md)
 - [Lost replicas reopened after a recovery that no listed node took part in](decisions/notice-of-a-recovery.md)
+- [The client notes every failure, and no command does](decisions/noting-in-the-client.md)
 - [Making a snapshot's age hardly matter](decisions/old-snapshots.md)
 - [Back to full strength in one request](decisions/one-apply.md)
 - [One fetch, from every source at once](decisions/one-fetch.md)
@@ -136,6 +142,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Segments that outgrew their readers](decisions/segment-bounds.md)
 - [Calls that share an order](decisions/shared-orders.md)
 - [Making a reopened service whole](decisions/sharing-the-verifying.md)
+- [A client signs by the ledger's time where that cannot pay twice](decisions/signing-by-the-ledgers-time.md)
 - [How clients sign](decisions/signing-clients.md)
 - [What random disasters and lasting faults found](decisions/simulated-disasters.md)
 - [Simulating whole replicas](decisions/simulation.md)
@@ -157,14 +164,17 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Tests that went with the nodes' side of the second way](decisions/tests-that-went-with-the-second-way.md)
 - [The manual teaches the job, and tests run it](decisions/the-manual.md)
 - [Why payments stopped for 8 s after a reopening](decisions/the-pause-of-8-seconds.md)
+- [A message is the recorded payment, or another, or it is unclear](decisions/three-answers-for-a-repeat.md)
 - [Telling a torn end from damage](decisions/torn-or-damaged.md)
 - [Who runs a recovery that nobody attends](decisions/unattended-runner.md)
+- [An end that cannot be compared](decisions/unread-ends.md)
 - [Uploads go in rounds](decisions/uploads-in-rounds.md)
 - [What a failed read shows](decisions/what-a-failed-read-shows.md)
 - [Old history takes what a link has to spare](decisions/what-a-link-has-to-spare.md)
 - [What a notice cannot do](decisions/what-a-notice-cannot-do.md)
 - [What no service without keepers can get right](decisions/what-needs-keepers.md)
 - [Limits in the banks' pages that no client can remove](decisions/what-no-client-can-know.md)
+- [Which evidence a restored state may rest on](decisions/which-evidence-counts.md)
 - [Three holes in surviving a break-in](decisions/witnesses-and-acceptances.md)
 - [Workers that return together](decisions/workers-that-return-together.md)
 
@@ -211,25 +221,34 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Single payments, and feeds beside them](measurements/single-payments.md)
 - [The target at 100 million accounts](measurements/target-at-100-million.md)
 - [The target on separate machines](measurements/target-on-separate-machines.md)
+- [What new testers tried on 0.6.0, and on the first fixes after it](measurements/testers-of-0.6.0.md)
 - [Why the simulation leaves cores idle](measurements/threads-in-the-simulation.md)
 - [A disaster without keepers](measurements/without-keepers.md)
 - [Latency and throughput of the write path](measurements/write-path.md)
 
 ## Bugs
 
+- [A backup lacks the old ids, and does not say so](bugs/a-backup-without-the-old-ids.md)
 - [A quick recovery said that a blank mirror had refused its key](bugs/a-blank-mirror-was-asked-twice.md)
+- [A block too long to pass on blocked a recovery](bugs/a-block-too-long-to-pass-on.md)
 - [A branch was offered although the archive was unread](bugs/a-branch-offered-without-the-archive.md)
 - [A node denied its ancestors until it restarted](bugs/a-chain-that-stayed-short.md)
+- [A change of keepers shuts the operators out while the archive is away](bugs/a-change-of-keepers-halts-the-office.md)
 - [A copy that was cut between two open segments passed for whole](bugs/a-copy-cut-between-open-segments.md)
+- [A restart kept a copy of the day's totals for every block](bugs/a-copy-of-the-days-totals-for-every-block.md)
+- [A leader that was cut off from the keepers got a seat](bugs/a-cut-off-leader-was-seated.md)
 - [A keeper that could not load its ledger gave a recovery nothing](bugs/a-damaged-keeper-gave-nothing.md)
 - [A damaged list of ids stopped payments](bugs/a-damaged-list-of-ids.md)
 - [A damaged notice counted as none](bugs/a-damaged-notice-counted-as-none.md)
+- [A block that killed a keeper did so at every start](bugs/a-deadly-block-met-every-start.md)
 - [A test's deleted run came back](bugs/a-deleted-run-that-came-back.md)
 - [Two sites were lost just as the first keepers were listed](bugs/a-disaster-at-the-first-list.md)
 - [`cluster recover --dry-run` could start an unattended recovery](bugs/a-dry-run-started-a-recovery.md)
 - [A dry run said that no machine answered, after 250 ms](bugs/a-dry-run-that-heard-nobody.md)
+- [One failed read erased a keeper's proofs](bugs/a-failed-read-erased-a-keepers-proofs.md)
 - [A silent archive stopped every file](bugs/a-file-beside-a-silent-archive.md)
 - [A first write that was sent twice](bugs/a-first-write-sent-twice.md)
+- [A snapshot that only the service key had signed was used](bugs/a-forged-snapshot-was-used.md)
 - [A test's mirror had no gap yet](bugs/a-gap-that-was-not-yet-there.md)
 - [`kedge follow --accept` halted on the loss that it had just accepted](bugs/a-halt-after-accepting.md)
 - [A halt for slow signatures](bugs/a-halt-for-slow-signatures.md)
@@ -239,35 +258,51 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A test's keeper looked at the archive before it was marked](bugs/a-keeper-before-the-marker.md)
 - [A keeper that could get no ledger held up each command for 100 s](bugs/a-keeper-with-no-ledger-was-waited-for.md)
 - [One keeper's log stopped a recovery, although the other four agreed](bugs/a-keepers-log-that-no-other-could-get.md)
+- [A rejected transfer settles in the last resort](bugs/a-kept-tail-settles-a-rejection.md)
 - [A recovery through keepers passed over a loss that had stopped the service](bugs/a-known-loss-was-passed-over.md)
+- [A keeper that lagged behind the disk budget was taken for a rival](bugs/a-lagging-keeper-was-taken-for-a-rival.md)
+- [A mirror never leaves a parent that is 2 to 10 s late](bugs/a-late-parent-is-never-left.md)
+- [One unsigned account aborted every keeper, at every start](bugs/a-leaf-that-aborted-every-keeper.md)
+- [A long certificate spoilt every keeper's note](bugs/a-long-certificate-spoilt-a-keepers-note.md)
+- [A long name in a change aborted each leader in turn](bugs/a-long-name-in-a-change.md)
 - [A good disk that returned after a recovery did not stop the service](bugs/a-loss-across-a-recovery.md)
 - [Tests dated a loss before the crash that made it](bugs/a-loss-dated-before-the-crash.md)
 - [A damaged open segment hid the sealed ones before it](bugs/a-lost-end-hid-sealed-segments.md)
+- [A list of ids that was cut out of one segment stopped payments by id for good](bugs/a-lost-list-of-ids-stopped-payments.md)
 - [A machine followed the service in the middle of a recovery](bugs/a-machine-followed-in-mid-recovery.md)
 - [A merge that could not read the archive dropped it](bugs/a-merge-without-the-archive.md)
 - [Nothing showed that a mirror was ahead of its disk](bugs/a-mirror-ahead-of-its-disk.md)
 - [A mirror that started first never served again](bugs/a-mirror-lost-its-replicas.md)
 - [A mirror's ledger stayed closed, and its status said that all was synced](bugs/a-mirrors-ledger-stayed-closed.md)
+- [A damaged snapshot under `--snapshot` stopped a recovery onto empty machines](bugs/a-named-snapshot-did-not-give-way.md)
 - [A number that had been refused paid after all](bugs/a-number-that-came-back.md)
 - [A payment waited behind requests for the API's description](bugs/a-payment-behind-descriptions.md)
+- [An unsigned payment passed inside a signed change](bugs/a-payment-inside-a-signed-change.md)
 - [A plan ahead of the keepers](bugs/a-plan-ahead-of-the-keepers.md)
 - [A planned stop that never ended](bugs/a-planned-stop-that-never-ended.md)
+- [A refresh overlooks rot in an earlier identity's log](bugs/a-refresh-skips-earlier-logs.md)
 - [A transfer that 0.5.0 rejected is paid by this release](bugs/a-rejection-before-the-upgrade.md)
 - [A change that was made was called refused](bugs/a-repeat-refused.md)
+- [The rerun of a recovery calls sound new machines damaged](bugs/a-rerun-calls-new-machines-damaged.md)
 - [The rerun of an older plan raced with the identity that it had published](bugs/a-rerun-raced-with-the-opening.md)
 - [A rerun claimed a quorum that the first run lacked](bugs/a-reruns-grounds.md)
+- [A resend after a break-in got other payments' results](bugs/a-resend-after-a-dropped-payment.md)
+- [A replica that returns with its old certificate shows no loss](bugs/a-returned-replica-passes-for-empty.md)
 - [A recovery believed the service key about which branch was released](bugs/a-rival-that-he-called-released.md)
 - [A cursor was told of a loss that began too late](bugs/a-rollback-before-a-loss.md)
 - [A seat refused every rerun of an approved recovery](bugs/a-seat-that-refused-to-open.md)
+- [A segment with one rotten bit in its slice was never copied](bugs/a-segment-with-a-rotten-slice-was-never-copied.md)
 - [A shorter clone noted the conflict, and was overlooked](bugs/a-shorter-clone-that-noted-the-conflict.md)
 - [A silent archive held up a recovery through keepers](bugs/a-silent-archive-held-up-the-keepers-recovery.md)
 - [A healthy recovery gave up a site that had only spares](bugs/a-site-of-spares.md)
 - [A mirror that lies can hold a recovery up](bugs/a-slow-mirror-that-lies.md)
 - [A last resort that its new keepers could not restore](bugs/a-snapshot-whose-receipt-was-lost.md)
+- [After a start, the scrub leaves segments unread for two days](bugs/a-start-shortens-the-next-scrub.md)
 - [A link that could not be followed kept a replica from opening](bugs/a-stray-link-stopped-a-replica.md)
 - [A succession that no seat had](bugs/a-succession-that-no-seat-had.md)
 - [A replica that missed the archive's move hid it](bugs/a-survivor-voided-the-move.md)
 - [A loss was dated too late beside a tail that most disks held](bugs/a-tail-on-most-disks.md)
+- [Flooded keepers held a block unchecked, and a payment stood twice](bugs/a-time-out-passed-a-resend.md)
 - [An operator's `--accept` went with a copy of his folder](bugs/acceptance-goes-with-a-copy.md)
 - [`mirror admit --all` took back a mirror that 0.4.0 had revoked](bugs/admit-all-after-an-upgrade.md)
 - [The advice for an abandoned payment could pay twice](bugs/advice-for-an-abandoned-payment.md)
@@ -275,9 +310,17 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [What a bank was told after the operators went back](bugs/after-going-back.md)
 - [A file of agents was taken although it was cut off](bugs/agents-cut-in-a-hold.md)
 - [Alarms about a loss ended too soon, or never](bugs/alarms-about-losses.md)
+- [A lost return that is resent before its original is rejected for good](bugs/an-early-return-uses-its-id-up.md)
 - [An emptied keeper lowered its pledge](bugs/an-emptied-keeper-lowered-its-pledge.md)
+- [An id that is sent while all keepers are down holds up other payments](bugs/an-id-sent-to-silent-keepers-holds-up-the-rest.md)
 - [A test's import made the Python client believe any node](bugs/an-import-changed-the-client.md)
+- [A damaged pledge that was too long was never mended](bugs/an-overlong-pledge-stayed-void.md)
+- [One failed read of the operators' note was called damage](bugs/an-unread-note-was-called-damaged.md)
+- [An unread service key was taken for a missing one](bugs/an-unread-service-key-was-a-missing-one.md)
+- [One unreadable segment in the archive ends a replica's scrub](bugs/an-unreadable-segment-ends-the-scrub.md)
+- [An intruder can lower `snapshot_every` to 200,000](bugs/an-unsigned-lowering-of-snapshot-every.md)
 - [An upload made the archive's folder afresh](bugs/an-upload-remade-the-archive.md)
+- [Another agent's transfer was told ACSC](bugs/another-agents-transfer-was-told-settled.md)
 - [Another branch's segment filled a hole](bugs/another-branchs-segment-filled-a-hole.md)
 - [One call with another key halted the operator in a copy of his folder](bugs/another-key-halts-a-copied-folder.md)
 - [`apply` never revoked a mirror whose URL another had taken](bugs/apply-kept-a-replaced-mirror.md)
@@ -286,6 +329,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [`apply` succeeded while only a removed replica had some history](bugs/apply-without-hand-over.md)
 - [One `archive init` with a fast clock disabled the later ones](bugs/archive-init-and-clocks.md)
 - [What an archive's upkeep took on trust](bugs/archive-mishaps.md)
+- [`archive restore` took a forged run for sound](bugs/archive-restore-kept-forged-runs.md)
 - [An edit of the archive gave an outsider a seat](bugs/archive-seated-an-outsider.md)
 - [One attachment made a page of an inbox unreadable](bugs/attachment-spoiled-an-inbox.md)
 - [An attested recovery said that banks could not follow it](bugs/attested-recovery-said-that-banks-halt.md)
@@ -299,7 +343,10 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A bind mount passed for the missing disk](bugs/bind-mount-for-a-disk.md)
 - [A node that could not start itself again died of SIGPIPE](bugs/broken-pipe-after-a-failed-start.md)
 - [Listings of a bucket that were not whole](bugs/bucket-listings.md)
+- [A burst of reports made all its look-ups at once](bugs/burst-of-reports-was-unbounded.md)
+- [A transfer for the open business date was rejected as early](bugs/business-date-was-called-future.md)
 - [A camt.053 named a time whose payments it lacked](bugs/camt053-closing-time.md)
+- [A cancellation that was made is reported as not applied](bugs/cancellation-said-not-applied.md)
 - [A clean stop left the last payments out of the archive](bugs/clean-stop-left-payments-unarchived.md)
 - [A page until a time that had passed left payments out](bugs/clocks-heard-late.md)
 - [Replicas that could not reopen kept their last payments from the archive](bugs/closed-replicas-held-back-payments.md)
@@ -309,9 +356,11 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [The compiler let one closure overwrite the next one's argument](bugs/compiler-overwrote-an-argument.md)
 - [A rotation locked the operator out](bugs/compressed-key-locked-out.md)
 - [A replica kept the connections of a peer that lost power](bugs/connections-of-dead-peers.md)
+- [Banks that connect in turn lock the others out](bugs/connections-taken-in-turn.md)
 - [Replicas in containers wrote into each other's uploads](bugs/containers-shared-temporary-names.md)
 - [A copy of the operator's folder accepted a loss for a bank](bugs/copied-folder-accepted-a-loss.md)
 - [A copy of a backup that was cut in the order of its names passed the drill](bugs/copy-cut-in-name-order-passed.md)
+- [The list of changes left out credit that was given when an account was opened](bugs/credit-at-an-opening-was-not-listed.md)
 - [A cursor read on across a rollback of every disk](bugs/cursors-and-rollbacks.md)
 - [A drill passed a copy with a cut segment before a gap](bugs/cut-before-a-gap.md)
 - [A replica that reached no other was chosen to make the new key](bugs/cut-off-minter.md)
@@ -342,13 +391,18 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An emptied mirror did not find the new replicas](bugs/emptied-mirror-in-a-recovery.md)
 - [After an import, empty keepers copied the whole history](bugs/empty-keepers-copied-an-imported-history.md)
 - [An identity that a recovery had ended paid again](bugs/ended-identities.md)
+- [The second half of a return was told ACSC, and was not paid](bugs/equal-part-was-told-settled.md)
 - [The rig for wrong clocks left files in shared memory](bugs/faketime-left-its-files.md)
 - [A false end of a segment dropped payments, or stopped every recovery](bugs/false-end-of-a-segment.md)
+- [A false introduction strands an honest mirror](bugs/false-introductions-strand-a-mirror.md)
+- [False lists of voters spoilt every keeper's log, or filled its memory](bugs/false-lists-of-voters.md)
 - ["Nothing is lost", against witnesses that were not heard](bugs/false-lossless.md)
 - [Statuses, drills and audits that claimed too much, or too little](bugs/false-verdicts.md)
 - [A fault in its message changed a transfer's answer](bugs/fault-in-a-header.md)
+- [An inbox stays at a leader that is cut off, and every hold expires unread](bugs/feed-waited-at-a-lost-leader.md)
 - [Holds expired before their decider had read them](bugs/feeds-that-fall-behind.md)
 - [`kedge pay --file` took 70 times its file's size](bugs/file-took-70-times-its-size.md)
+- [A file's duplicate with a later date settled after a loss](bugs/files-later-duplicate-had-no-bar.md)
 - [Files that were taken for others, or not known again](bugs/files-misjudged.md)
 - [A revocation took only a file's first certificate](bugs/files-of-several-keys.md)
 - [Files that paid twice, or left rows unpaid](bugs/files-paid-twice.md)
@@ -357,6 +411,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Finding the log without a listing](bugs/finding-the-log.md)
 - [A new folder dated a loss after seqno 0](bugs/first-checkpoint-was-lost.md)
 - [The operator's folder undid what the ledger had](bugs/folders-that-missed-a-change.md)
+- [A change of keepers made every earlier backup unusable](bugs/following-overwrote-the-only-way-to-a-backup.md)
 - [One operator could add force to an approved removal](bugs/force-added-to-a-plan.md)
 - [A forced removal waited for a replica that never joined](bugs/forced-behind-a-newcomer.md)
 - [A replica that was removed by force went on voting](bugs/forced-removal-waited-for-history.md)
@@ -370,10 +425,12 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [After a loss, a gateway barred another desk's retry](bugs/gateway-barred-a-retry.md)
 - [A large message on a slow link never got its answer](bugs/gateway-gave-up-on-a-slow-link.md)
 - [A gateway kept the connection of a caller that stopped reading](bugs/gateway-kept-unread-replies.md)
+- [A gateway whose token was away never signs again, and says that it is healthy](bugs/gateway-never-signed-again.md)
 - [A group's digest let one payee guess the other payments' ids](bugs/group-digest-gave-away-ids.md)
 - [A leader took a forgotten id for used](bugs/half-forgotten-id.md)
 - [Old replicas left on the strength of an archive that was known to be lost](bugs/hand-over-counted-a-lost-archive.md)
 - [A removal succeeded with no history handed over](bugs/hand-overs-that-nobody-watched.md)
+- [`apply` and the last resort return before the new nodes have the ids](bugs/hand-overs-without-the-ids.md)
 - [Banks halted for good after a recovery was killed as it published](bugs/handed-certificate-halted-banks.md)
 - [A flooded replica was taken for lost](bugs/handshakes-in-a-flood.md)
 - [The answer to a held return decided another hold](bugs/held-return-named-another-hold.md)
@@ -390,9 +447,12 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An inbox skipped payments between a bank's own accounts](bugs/inbox-skipped-own-accounts.md)
 - [`init` aborted if its folder's name was not UTF-8](bugs/init-aborted-on-a-folders-name.md)
 - [`inspect` said nothing of a backup that was not whole](bugs/inspect-passed-a-cut-copy.md)
+- [An interrupted Python client stops paying for good](bugs/interrupted-python-client-gave-up-nodes.md)
+- [A rejection that was given as JSON, or to Python, settles after a loss](bugs/json-rejection-settled-after-a-loss.md)
 - [The status counted keepers that could not have helped](bugs/keepers-counted-without-history.md)
 - [A recovery never heard of keepers that had just been added](bugs/keepers-known-only-to-a-mirror.md)
 - [A dry run without keepers let machines read from them for good](bugs/keepers-readers-from-a-dry-run.md)
+- [Keepers signed a false opening or certificate](bugs/keepers-signed-a-false-opening.md)
 - [Keepers that had lost payments passed for sound](bugs/keepers-that-could-not-know.md)
 - [Sound keepers that started with the newest certificate called themselves damaged](bugs/keepers-that-were-handed-a-certificate.md)
 - [Keepers took one keeper's word for a record or a fence](bugs/keepers-took-each-others-word.md)
@@ -401,6 +461,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A keeper's faulty disk held up a recovery, or started one, and raised no alarm](bugs/keepers-with-faulty-disks.md)
 - [Keepers that could not hold each other's ends never counted](bugs/keepers-with-rival-tails.md)
 - [The newest certificate was left with no way to reopen](bugs/kept-openings.md)
+- [A kept payment is refused when it is sent again as the manual says](bugs/kept-payment-refused-without-its-deadline.md)
 - [Limits of a recovery that no fix removes](bugs/keys-out-of-reach.md)
 - [A mistyped key took a voter's seat](bugs/keys-that-begin-alike.md)
 - [A key with another role failed every recovery behind its fence](bugs/keys-with-another-role.md)
@@ -413,6 +474,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An abandoned attempt undid a freeze or a revocation](bugs/late-attempts.md)
 - [An approved plan ended a freeze that came after it](bugs/late-plan-ended-a-freeze.md)
 - [A snapshot that was published late hid a newer one](bugs/late-snapshot-hid-a-newer-one.md)
+- [Next month's transfer was told ACSC, and was not paid](bugs/later-dates-transfer-was-told-settled.md)
 - [A sound replica remembered a later term than the images](bugs/later-term-than-the-images.md)
 - [Payments stopped although a healthy majority was there](bugs/leaders-that-cannot-serve.md)
 - [A good disk that had lost its seat found nothing lost](bugs/left-out-good-disk.md)
@@ -439,6 +501,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A lost segment let a clone beat a real disk](bugs/lost-segment-hid-a-clone.md)
 - [`kedge lost` took a dead log for the living ledger](bugs/lost-twice-from-one-backup.md)
 - [A node that had compared nothing passed for one that had lost nothing](bugs/lost-without-a-comparison.md)
+- [An intruder's unreleased cuts kept the operators' successor closed](bugs/many-cuts-kept-the-successor-closed.md)
 - [Three wrong clocks of seven dated the ledger a year ahead](bugs/minority-of-clocks.md)
 - [A mirror that was ahead of the service](bugs/mirror-after-a-rollback.md)
 - [A recovery dropped what a running mirror had executed](bugs/mirror-beyond-a-gap.md)
@@ -451,12 +514,14 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A mirror that turned the key away was taken for dead](bugs/mirror-turned-the-key-away.md)
 - [An emptied mirror stayed away, a long query cut one off, and a busy one raised a false alarm](bugs/mirror-upkeep.md)
 - [A mirror said that all was well, with a copy that no recovery could use](bugs/mirror-with-a-useless-copy.md)
+- [A recall or a return that misstated its original was passed on](bugs/misstated-original-was-passed-on.md)
 - [A mistyped number paid again](bugs/mistyped-numbers.md)
 - [A recovery called running keepers gone](bugs/moved-keepers-called-dead.md)
 - [`--snapshot` could cut the history, or close a healthy service](bugs/named-snapshot.md)
 - [A bank halted at an approved recovery on attested keepers](bugs/needless-halt-at-an-attested-recovery.md)
 - [Machines that were prepared in a disaster got no archive](bugs/new-machines-without-the-archive.md)
 - [A checkpoint that is known to be the newest](bugs/newest-checkpoint.md)
+- [After an unattended recovery, the archive and the operator's folder were not enough](bugs/no-certificate-for-an-unattended-identity.md)
 - [A node that cannot start a thread exits](bugs/no-thread-ends-the-node.md)
 - [A rejected file slows every later payment in its folder](bugs/notes-burden-later-payments.md)
 - [A recovery said "nothing is lost" with most of the history on no disk](bugs/nothing-lost-but-the-history.md)
@@ -470,8 +535,12 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Two old runs that were not looked for](bugs/old-runs-not-looked-for.md)
 - [A recovery refused the sound archive of 0.1.0](bugs/oldest-archive-called-unread.md)
 - [One altered head stopped every recovery](bugs/one-altered-head-stopped-recoveries.md)
+- [One block in five wrappings blocked every recovery](bugs/one-block-in-five-wrappings.md)
+- [One failed read ended the watch for a notice, and an ended identity paid on](bugs/one-failed-read-ended-the-watch-for-a-notice.md)
+- [One fast keeper let the ledger's time leap a year](bugs/one-fast-keeper-leapt.md)
 - [One gateway, or one failed look, could say that a file was not there](bugs/one-gateway-spoke-for-all.md)
 - [One operator could grant any credit, end a freeze and set `snapshot_every`](bugs/one-operator-and-accounts.md)
+- [One operator could make money, with the monitoring key](bugs/one-operator-could-make-money.md)
 - [One slow sync cost a sound replica its seat](bugs/one-slow-sync-cost-a-seat.md)
 - [One stalled request failed an audit that had read everything](bugs/one-stall-failed-an-audit.md)
 - [The opening that was handed in was swept away](bugs/opening-swept-away.md)
@@ -480,6 +549,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A key that was revoked after a rollback stayed an operator's](bugs/operators-of-a-lost-history.md)
 - [`--rejected` replaced a link](bugs/output-replaced-a-link.md)
 - [An audit that a recovery overtook called sound snapshots bad](bugs/overtaken-audit.md)
+- [`pay` says that another run sent its own holds](bugs/own-holds-said-to-be-anothers.md)
 - [Two callers were not told the truth because their own key had changed](bugs/own-key-changed.md)
 - [Half of a rejected group was saved, and settled alone](bugs/part-of-a-group-saved.md)
 - [An identity that was passed over opened afterwards](bugs/passed-over-and-opened.md)
@@ -487,17 +557,21 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A dry run called a bank's lost payment found](bugs/payments-called-found.md)
 - [A plan from before approvals were required lists a revoked key again](bugs/plan-from-before-approvals.md)
 - [Approved plans were misjudged across an unattended recovery](bugs/plans-across-unattended-recoveries.md)
+- [The Python client sent a change of the directory unsigned](bugs/python-sent-directory-changes-unsigned.md)
 - [Tests that had failed once, hunted and counted](bugs/rare-failures-counted.md)
 - [Under steady payments a node never read its earlier entries again](bugs/read-back-followed-the-end.md)
+- [A read-only folder could not read a rejection](bugs/read-only-folder-could-not-read.md)
 - [A read got a 504](bugs/read-with-an-unknown-outcome.md)
 - [Folders of payments that every local user could read](bugs/readable-folders.md)
 - [Readers missed a loss, or were told of one that was not theirs](bugs/readers-and-losses.md)
 - [Two faults of readers that stay open](bugs/readers-by-seqno.md)
 - [Readers that kept room from others](bugs/readers-that-kept-the-room.md)
+- [Reconciling skipped payments that a reader had yet to read](bugs/reading-on-skipped-payments.md)
 - [A read was given up for the leader that had refused it](bugs/reads-given-up.md)
 - [Reads of history that told, failed or cost too much](bugs/reads-of-history.md)
 - [Four reads that were wrongly refused](bugs/reads-that-were-wrongly-refused.md)
 - [A closed replica gave reasons that were not true](bugs/reasons-of-a-closed-status.md)
+- [A recall was refused for a freeze that had ended](bugs/recall-was-refused-for-an-ended-freeze.md)
 - [A recovery blamed its receipts where sound disks had fallen silent](bugs/receipts-blamed-for-silent-disks.md)
 - [An auditor's `reconciled` passed over a new loss](bugs/reconciled-by-epoch.md)
 - [Short of descriptors, a recovery took a running mirror for silent](bugs/recover-ran-out-of-descriptors.md)
@@ -507,12 +581,17 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [With 2,000 dead mirrors, a recovery took sound replicas for dead](bugs/recovery-spun-on-many-mirrors.md)
 - [A refresh went ahead where it could not compare](bugs/refresh-without-a-comparison.md)
 - [A stale leader refused a change for good](bugs/refused-by-a-stale-leader.md)
+- [A "final" cancellation is followed by its payment](bugs/refused-cancellation-passed-for-final.md)
 - [`kedge pay` reported a rejection, and the payment then settled](bugs/refused-for-its-date-then-paid.md)
+- [A group that moved nothing was told in part as settled](bugs/regrouped-member-was-told-settled.md)
 - [A failed freeze looked done](bugs/rejected-accounts.md)
 - [One large rejected file displaced a folder's other rejections](bugs/rejected-file-displaced-the-notes.md)
+- [One rejected message makes `follow --accept` fail for good](bugs/rejected-message-stopped-the-restoring.md)
 - [Rejected rows were said to have settled](bugs/rejected-rows-said-to-be-settled.md)
 - [A run that did not follow on was not compared with the disks](bugs/rejected-run-was-not-compared.md)
+- [A rejected transfer settled under another name of its agent](bugs/rejected-transfer-settled-under-another-name.md)
 - [A transfer settled after a gateway had rejected it](bugs/rejected-transfer-settled.md)
+- [Rejected tries used up the 100 parts of a return](bugs/rejected-tries-used-up-a-returns-parts.md)
 - [A rejected transfer settles after a loss](bugs/rejection-lost-in-a-loss.md)
 - [A run that was cut short listed rejections that it had not noted](bugs/rejections-listed-but-not-noted.md)
 - [A group's rejections spelt out another bank's balance](bugs/rejections-spelt-out-a-balance.md)
@@ -521,13 +600,17 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Under a disk budget, a removal waited for an absent archive, with nothing to hand over](bugs/removal-waited-for-an-absent-archive.md)
 - [Removed replicas kept their keys](bugs/removed-replicas-kept-their-keys.md)
 - [A faithful repeat got `sequence_conflict`](bugs/repeat-with-a-forgotten-id.md)
+- [Repeated evidence made an acknowledged payment unreadable](bugs/repeated-evidence.md)
 - [A replacement in one request cost its site](bugs/replacement-cost-a-site.md)
 - [With keepers, the replicas' keys led a bank away](bugs/replicas-keys-led-a-bank-away.md)
 - [A report on a request to cancel decided the hold](bugs/report-on-a-recall-decided-a-hold.md)
 - [A report said that banks would not follow, and they did](bugs/report-said-that-banks-would-not-follow.md)
 - [What a killed recovery's rerun dropped, or did not say](bugs/reruns-that-dropped-history.md)
 - [A channel's resend lost its first results beside a held return](bugs/resend-beside-a-held-return.md)
+- [A hold settles although its decider was told that it was released](bugs/resent-hold-settled-after-its-release.md)
 - [A file that 0.3.0 sent padded paid again, trimmed](bugs/respelled-files.md)
+- [A settled transfer was told RJCT when it came in another spelling](bugs/respelt-transfer-was-told-rejected.md)
+- [Each restart of the keepers let the time run ten minutes further ahead](bugs/restarts-ratcheted-the-time.md)
 - [Restarts that closed the service](bugs/restarts-that-closed-the-service.md)
 - [Keepers that were restored from backups forgot their fence](bugs/restored-keepers-forgot-their-fence.md)
 - [The advice after an outage left wages unpaid](bugs/resume-advised-too-early.md)
@@ -550,6 +633,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A search that read the payer's five days](bugs/search-for-a-file.md)
 - [An unattended recovery seated replicas that were cut off from the keepers](bugs/seated-before-its-links-were-known.md)
 - [The seats of a withdrawn recovery waited for its command](bugs/seats-waited-for-a-dead-command.md)
+- [A report that rejected its group settled the hold](bugs/second-group-hid-a-rejection.md)
 - [A halt at a second loss hid the first](bugs/second-loss-hid-the-first.md)
 - [An entry in one keeper's log stopped a recovery](bugs/seeded-alterations.md)
 - [A settled transfer was answered AM05](bugs/settled-transfer-got-am05.md)
@@ -577,6 +661,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [The status took a new node for the dead one whose URL it had](bugs/status-took-one-node-for-another.md)
 - [A clean stop uploaded only 16 segments, and did not warn of the rest](bugs/stop-left-a-silent-hole.md)
 - [The simulation timed a stop by the wrong clock](bugs/stop-timed-by-another-clock.md)
+- [Clones that stop cleanly turn unattended recovery off](bugs/stopped-clones-end-self-recovery.md)
 - [History that no replica fetched](bugs/stranded-history.md)
 - [A surviving replica counted as holding the whole history](bugs/survivor-counted-as-whole.md)
 - [A voter took a replica that had returned for a stranger](bugs/taken-back-behind-a-voters-back.md)
@@ -591,14 +676,19 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [The checker's timetable blamed the service for three things that were right](bugs/timetable-blamed-the-service.md)
 - [An image from a clean stop undid the fence of a whole site](bugs/token-undid-a-fence.md)
 - [Two payments taken for one](bugs/two-payments-taken-for-one.md)
+- [An atomic decision did one thing signed, and another unsigned](bugs/two-rules-for-atomic-decisions.md)
 - [Two searches of one damaged archive ended differently](bugs/two-searches-ended-differently.md)
+- [Two slow keepers of five hold the time back while a third is down](bugs/two-slow-keepers-hold-the-time-back.md)
+- [Two users' workers in one folder lost notes](bugs/two-users-lost-notes.md)
 - [A status said that nothing was unarchived, just after a payment](bugs/unarchived-said-too-early.md)
 - [A recovery that had not heard the archive recorded that nothing was lost](bugs/unheard-archive-was-lossless.md)
 - [Checkpoints that were never proved](bugs/unproved-checkpoints.md)
 - [A recovery called unread history whole](bugs/unread-history-called-whole.md)
 - [An archive that could not be read passed for one with no notice](bugs/unread-notices.md)
+- [A return whose original could not be read came as a plain credit](bugs/unread-original-hid-a-return.md)
 - [A pledge that could not be read was no pledge](bugs/unread-pledge.md)
 - [A row was saved as due although its retry had settled](bugs/unread-retry-saved-as-due.md)
+- [One unreadable id fails a gateway's other payments](bugs/unreadable-id-failed-a-gateways-other-payments.md)
 - [A folder showed no rollback of the payments that it had missed](bugs/unrecorded-payments.md)
 - [A machine that a recovery did not seat could not be added](bugs/unseated-and-never-added.md)
 - [New replicas forgot the machine with the backup](bugs/unseated-backup-forgotten.md)
@@ -615,3 +705,4 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Every place that destroys a file, or takes "unread" for "none"](bugs/what-is-destroyed.md)
 - [What a key that is not listed is told](bugs/what-strangers-are-told.md)
 - [What the way back left behind](bugs/what-the-way-back-leaves.md)
+- [Wrong clocks stopped every signed write, and the status said that it took payments](bugs/wrong-clocks-stopped-signed-writes.md)
