@@ -23,7 +23,12 @@ def test_changes_are_listed_without_the_payments(site):
 
     for caller in (), ("--as", "bank"):
         changes, every = listed("changes", *caller), listed("all", *caller)
-        due = [each for each in every if each["kind"] in ("change", "account_change")]
+        due = [
+            each
+            for each in every
+            if each["kind"] in ("change", "account_change")
+            or (each["kind"] == "account" and each["credit_limit"])
+        ]
         expect(changes == due[: len(changes)], due, changes)
         limits = [each["credit_limit"] for each in changes if each["kind"] == "account_change"]
         expect(limits == [10**8, 10**9], "both limits", changes)
