@@ -223,6 +223,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [The target on separate machines](measurements/target-on-separate-machines.md)
 - [What new testers tried on 0.6.0, and on the first fixes after it](measurements/testers-of-0.6.0.md)
 - [Why the simulation leaves cores idle](measurements/threads-in-the-simulation.md)
+- [What the first fixes after 0.6.0 cost](measurements/what-the-first-fixes-cost.md)
 - [A disaster without keepers](measurements/without-keepers.md)
 - [Latency and throughput of the write path](measurements/write-path.md)
 
